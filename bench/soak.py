@@ -91,10 +91,11 @@ class Sampler:
                 with contextlib.suppress(FileNotFoundError):
                     disk += 512 * Path(folder, file).stat().st_blocks
         cores = ticks / os.sysconf("SC_CLK_TCK") / (self.sampled_at - before)
-        lags = {
-            "lag, ms": job["now"]["lag_ms"] for job in status["jobs"] if job["id"] == self.job and job["now"]
-        }
-        return {**lags, "cores": cores, "memory, MB": memory / 1e6, "disk, MB": disk / 1e6}
+        figures = {"cores": cores, "memory, MB": memory / 1e6, "disk, MB": disk / 1e6}
+        for job in status["jobs"]:
+            if job["id"] == self.job and job["now"]:
+                figures["lag, ms"] = job["now"]["lag_ms"]
+        return figures
 
 
 def main() -> int:

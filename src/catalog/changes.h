@@ -119,7 +119,8 @@ struct JobChange {
 };
 /// Changes nothing, and so reads the present catalog.
 struct NoChange {
-  SG_FIELDS()
+  bool without_streams = false;  ///< The answer may leave them out.
+  SG_FIELDS(without_streams)
 };
 
 /// Needs cluster version 3. Nodes then move the streams and voters that share a rack.

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/printable.h"
 #include "catalog/job_plans.h"
 #include "cli/cluster_verbs.h"
@@ -38,6 +40,28 @@ void list(const Options& options, const Administration& cluster) {
                                                     "submitted", "seconds"}));
 }
 
+std::string pace_text(const Json& job) {
+  std::string text;
+  if (job.at("streams") != 0 && !job.at("started").is_null() && job.at("lag_ms").at("max").is_number()) {
+    const auto lag = [&](const char* key) { return job.at("lag_ms").at(key).get<double>(); };
+    text += fmt::format(
+        "\nLag: p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms; the worst stream's p99 {:.1f} ms. {} rounds "
+        "refused.",
+        lag("p50"), lag("p99"), lag("max"), job.at("worst_stream_lag_p99_ms").get<double>(),
+        job.at("refused").dump());
+  }
+  const Json& now = job.at("now");
+  if (now.is_null()) return text;
+  text += fmt::format("\nNow: it gets {:.1f} cores", now.at("cores").get<double>());
+  if (job.at("streams") != 0) {
+    text +=
+        fmt::format(", and its clocks want about {:.1f}. Backlog {} rounds, worst lag {:.1f} ms",
+                    job.at("cores").get<double>(), now.at("backlog").dump(), now.at("lag_ms").get<double>());
+  }
+  const std::vector<NodeId> slow = now.at("slow_nodes");
+  return text + (slow.empty() ? "." : fmt::format(". Slow nodes: {}.", fmt::join(slow, ", ")));
+}
+
 void show(const Options& options, const Administration& cluster) {
   const Json job = JobClient(cluster).show(options.id);
   if (options.json) return fmt::print("{}", json_text(job));
@@ -52,6 +76,8 @@ void show(const Options& options, const Administration& cluster) {
     if (run.at("run") != job.at("run"))
       text += fmt::format("\nRun {} failed: {}", run.at("run").dump(), run.at("failure").get<std::string>());
   }
+  text += pace_text(job);
+  if (job.at("ended").is_null()) text += "\nOn any node's status page: " + job.at("page").get<std::string>();
   fmt::print("{}", printable(text + "\n\n" + points_table(job.at("points"))));
 }
 
@@ -111,7 +137,7 @@ Command::Action configure(CLI::App& app) {
     return &verb;
   };
   add("list", "List your jobs", list)->add_flag("--json", options->json, "Print JSON");
-  add("show", "Show each point's shots, errors and time left", show)
+  add("show", "Show its lag, backlog and cores, and each point's shots, errors and time left", show)
       ->add_flag("--json", options->json, "Print JSON");
   add("wait", "Wait for a job's end. The exit status is 1 unless it is done", wait);
   add("cancel", "Stop a job, and keep what it has counted", cancel);

@@ -37,8 +37,9 @@ void add_local_facts(const Path& cluster_file, Json& nodes) {
 }
 
 void print_text(const Json& status, bool all) {
-  std::vector<std::string> columns{"id",         "state",        "address",       "version",        "pid",
-                                   "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes"};
+  std::vector<std::string> columns{
+      "id",         "state",        "address",       "version",         "pid",
+      "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes", "disk_bytes_a_day"};
   const auto has_rack = [](const Json& node) { return !node["rack"].is_null(); };
   if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_rack))
     columns.insert(columns.begin() + 3, "rack");
@@ -54,6 +55,15 @@ void print_text(const Json& status, bool all) {
              status["streams"].size(), status["acknowledged"].get<uint64_t>(), text_table(nodes, columns));
   if (const size_t others = status["nodes"].size() - nodes.size(); others != 0)
     fmt::print("The other {} nodes serve, and are safe to stop. --all lists them.\n", others);
+  Json running = Json::array();
+  for (const Json& job : job_rows(status["jobs"])) {
+    if (job["state"] == "running") running.push_back(job);
+  }
+  if (!running.empty()) {
+    fmt::print("\nRunning jobs:\n{}",
+               text_table(running, {"id", "user", "name", "seconds", "seconds_left", "backlog", "lag_ms",
+                                    "cores_wanted", "cores_used"}));
+  }
   if (status["users"].empty()) return;
   fmt::print("\n{}", text_table(status["users"], {"name", "streams", "backlog", "unread_bytes", "lag_ms",
                                                   "refusals", "cores", "weight"}));

@@ -24,8 +24,8 @@ struct ControlBackend {
   std::function<EtcdReport()> etcd_report;
   /// It leaves out what only the machine knows: the process, the directory and the certificate.
   std::function<void(std::function<void(NodeStatus)>)> status;
-  /// With `kDone`, the callback gets the catalog that results.
-  std::function<void(const Caller&, const CatalogChange&, std::function<void(CatalogResult, Catalog)>)>
+  /// With `kDone`, the callback gets the catalog that results, which is locked meanwhile.
+  std::function<void(const Caller&, const CatalogChange&, std::function<void(CatalogResult, const Catalog&)>)>
       change;
   std::function<void(const RebuildCatalog&)> rebuild;
   std::function<void(const AcceptLosses&)> accept_losses;

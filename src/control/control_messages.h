@@ -70,8 +70,11 @@ struct NodeStatus {
   /// `etcd_members` and `etcd.voters` may be seconds old, but were read after the catalog had this revision.
   /// Earlier releases don't say.
   std::optional<uint64_t> etcd_members_as_of;
+  std::map<RunTag, RunPace> paces;  ///< While it hears a lead.
+  /// What the node would write to its disk in a day, at the rate of the last minute.
+  std::optional<uint64_t> disk_bytes_a_day;
   SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller, free_disk_bytes,
-            certificate_expiry, unreached, node, listed, etcd_members_as_of)
+            certificate_expiry, unreached, node, listed, etcd_members_as_of, paces, disk_bytes_a_day)
 };
 
 }  // namespace seamgrid

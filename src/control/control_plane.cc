@@ -368,10 +368,11 @@ class ControlPlane::State {
   }
 
   void change(const Caller& caller, const CatalogChange& wanted,
-              std::function<void(CatalogResult, Catalog)> done) {
+              std::function<void(CatalogResult, const Catalog&)> done) {
     run(on_behalf_of(caller, plan(wanted)), health_.news(),
         [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
-          done(std::move(end), after != nullptr ? **after : Catalog());
+          const Catalog none;
+          done(std::move(end), after != nullptr ? **after : none);
         });
   }
 

@@ -113,6 +113,8 @@ Bytes ControlService::answer(const HttpRequest& http) const {
                 [&](const JobRecord& job) { return !caller.may_touch(job.owner); });
   std::erase_if(status.report.lacked_results,
                 [&](RunTag tag) { return job_with_run(status.catalog.jobs, tag) == nullptr; });
+  std::erase_if(status.paces,
+                [&](const auto& run) { return job_with_run(status.catalog.jobs, run.first) == nullptr; });
   if (std::get<AskStatus>(request.body).only_own_streams)
     std::erase_if(status.catalog.streams, [&](const auto& stream) { return !stream.second.is_on(self_); });
   return pack(status);

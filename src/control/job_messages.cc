@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/hash.h"
 #include "base/pack.h"
 
 namespace seamgrid {
@@ -14,6 +15,13 @@ int64_t unix_milliseconds() {
 double seconds_run(const JobRun& run) {
   const int64_t until = run.has_ended() ? run.ended_ms : unix_milliseconds();
   return run.started_ms == 0 ? 0 : std::max(0.0, 1e-3 * static_cast<double>(until - run.started_ms));
+}
+
+std::string page_key(const JobRecord& job) {
+  constexpr size_t kDigits = 24;
+  const JobRun& first = job.runs.front();
+  return content_id(bytes_of(fmt::format("{} {} {}", job.id, first.tag, first.submitted_ms)))
+      .substr(0, kDigits);
 }
 
 JobCursor read_job_cursor(const Blob& state, StreamSighting::Detail detail) try {
@@ -44,6 +52,7 @@ void JobProgress::merge(const JobProgress& other) {
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
   generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);
+  if (other.led_seconds > led_seconds) pace = other.pace;
   led_seconds = std::max(led_seconds, other.led_seconds);
 }
 

@@ -3,6 +3,7 @@
 // What is said about jobs on a node's control port, which keeps jobs' files and shows its replicas of their
 // streams. Blobs are src/job's business.
 
+#include <cmath>
 #include <optional>
 #include <variant>
 
@@ -15,6 +16,8 @@ namespace seamgrid {
 int64_t unix_milliseconds();
 /// Since its clocks started, and 0 until then. It goes by the wall clock, so it is only for showing.
 double seconds_run(const JobRun& run);
+/// Whoever has it may see the job on the status page. Only those who may read the record can work it out.
+std::string page_key(const JobRecord& job);
 
 /// The state in the cursor of a job's stream.
 struct JobCursor {
@@ -54,6 +57,17 @@ struct PointProgress {
   bool is_told() const { return unlogged.size() != 0 || logged.size() != 0; }
 };
 
+/// How a running run has fared in the last second or two.
+struct RunPace {
+  double seconds_left = INFINITY;
+  double lag_ms = 0;     ///< The worst of any stream.
+  uint64_t backlog = 0;  ///< Rounds that are due and not yet corrected.
+  /// Its ranges', and of all else that nodes and generators spend, as much as it has of the decoding.
+  double cores = 0;
+  std::vector<NodeId> slow_nodes;
+  SG_FIELDS(seconds_left, lag_ms, backlog, cores, slow_nodes)
+};
+
 /// What an active run has counted, by the lead's last look.
 struct JobProgress {
   std::vector<PointProgress> points;  ///< In the plan's order.
@@ -63,7 +77,8 @@ struct JobProgress {
   /// For how long since then it has had a lead that could act. No wall clock goes into this, so it is what
   /// work without a clock goes by, and the least that the run's age can be.
   std::optional<double> led_seconds;
-  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds, led_seconds)
+  RunPace pace;  ///< As of that.
+  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds, led_seconds, pace)
 
   /// The sums of the counts, and the longest time left.
   PointProgress total() const;
@@ -108,7 +123,9 @@ struct SurveyJobs {
   /// With `progress` and no `streams`, the node otherwise asks the lead's for the points that it isn't told
   /// of.
   bool only_own = false;
-  SG_FIELDS(run, streams, progress, only_own)
+  /// Only these of the streams, in order. Earlier releases give all.
+  std::optional<std::vector<uint32_t>> indices;
+  SG_FIELDS(run, streams, progress, only_own, indices)
 };
 
 /// Earlier releases have five more fields, for their generators.

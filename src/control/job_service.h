@@ -29,9 +29,8 @@ class JobService {
   virtual Bytes answer(const Caller&, const JobRequest&) { throw Unavailable("it takes no part in jobs"); }
   /// Adds what the node lacks of jobs' files, and says if its generator can't run.
   virtual void add_to(NodeStatus&) {}
-  /// For the status page: every unfinished job and the latest others, with what the running ones have
-  /// counted.
-  virtual nlohmann::ordered_json jobs_json() { return nlohmann::ordered_json::array(); }
+  /// For the status page: by id, what the running jobs have counted.
+  virtual nlohmann::ordered_json jobs_json() { return nlohmann::ordered_json::object(); }
 
   // For the node's loop. They don't block.
   // NOLINTBEGIN(performance-unnecessary-value-param): overrides keep their arguments.

@@ -38,9 +38,11 @@ T await(Duration timeout, const char* failure, Start start) {
 
 Catalog change(const ControlBackend& backend, const Caller& caller, const CatalogChange& wanted) {
   using Reply = std::pair<CatalogResult, Catalog>;
+  const bool is_brief =
+      std::holds_alternative<NoChange>(wanted) && std::get<NoChange>(wanted).without_streams;
   auto [result, catalog] = await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
-    backend.change(caller, wanted, [deliver](CatalogResult end, Catalog after) {
-      deliver({std::move(end), std::move(after)});
+    backend.change(caller, wanted, [deliver, is_brief](CatalogResult end, const Catalog& after) {
+      deliver({std::move(end), is_brief ? without_streams(after) : Catalog(after)});
     });
   });
   if (result.outcome == CatalogResult::Outcome::kUnavailable) throw Unavailable("{}", result.reason);
@@ -142,6 +144,7 @@ NodeStatus LocalControlMachine::status(const ControlBackend& backend) const {
   status.data_dir = directory_.real_data_dir();
   status.free_disk_bytes = unknown ? 0 : space.available;
   status.certificate_expiry = certificate_expiry_;
+  status.disk_bytes_a_day = writes_.bytes_a_day();
   return status;
 }
 

@@ -3,6 +3,7 @@
 #include "control/control_client.h"
 #include "control/control_machine.h"
 #include "control/local_access.h"
+#include "control/write_meter.h"
 #include "system/os_threads.h"
 
 namespace seamgrid {
@@ -45,6 +46,7 @@ class LocalControlMachine final : public ControlMachine {
   const ControlClient peers_;
   const MakeJobs make_jobs_;
   JobService* jobs_ = nullptr;
+  WriteMeter writes_{threads_};
 };
 
 }  // namespace seamgrid

@@ -29,6 +29,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"streams_catching_up", node.report.streams_catching_up},
           {"journal_bytes", if_known(node.report.journal_bytes)},
           {"free_disk_bytes", node.etcd.program >= ClusterVersion::k2 ? Json(node.free_disk_bytes) : Json()},
+          {"disk_bytes_a_day", node.disk_bytes_a_day ? Json(*node.disk_bytes_a_day) : Json()},
           {"certificate_expires",
            node.certificate_expiry != 0 ? Json(date_text(node.certificate_expiry)) : Json()},
           {"rounds_decoded", if_known(node.report.rounds_decoded)},
@@ -80,7 +81,57 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
   return result;
 }
 
+/// Every unfinished job, and the latest others.
+Json jobs_json(const ClusterStatus& status) {
+  constexpr size_t kMostEnded = 20;
+  std::map<RunTag, std::optional<RunPace>> paces;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply) paces.insert(node.reply->paces.begin(), node.reply->paces.end());
+  }
+  std::vector<const JobRecord*> jobs;
+  for (const auto& [id, job] : status.catalog.jobs) jobs.push_back(&job);
+  std::ranges::sort(jobs, {}, [](const JobRecord* job) {
+    const JobRun& run = job->current();
+    return std::tuple(run.has_ended(), -run.ended_ms, run.submitted_ms);
+  });
+  Json shown = Json::array();
+  for (size_t ended = 0; const JobRecord* job : jobs) {
+    const JobRun& run = job->current();
+    if (run.has_ended() && ++ended > kMostEnded) break;
+    const std::optional<RunPace> pace = run.state == RunState::kRunning ? paces[run.tag] : std::nullopt;
+    shown.push_back({{"id", job->id},
+                     {"user", job->owner},
+                     {"name", job->name},
+                     {"state", job->state_name()},
+                     {"seconds", std::llround(seconds_run(run))},
+                     {"seconds_left",
+                      pace && pace->seconds_left < 1e15 ? Json(std::llround(pace->seconds_left)) : Json()},
+                     {"cores", run.cores},
+                     {"now", pace_json(pace)}});
+  }
+  return shown;
+}
+
 }  // namespace
+
+Json pace_json(const std::optional<RunPace>& pace) {
+  if (!pace) return {};
+  return {{"lag_ms", pace->lag_ms},
+          {"backlog", pace->backlog},
+          {"cores", pace->cores},
+          {"slow_nodes", pace->slow_nodes}};
+}
+
+Json job_rows(Json jobs) {
+  for (Json& job : jobs) {
+    Json now = job.at("now");
+    job.update({{"cores_wanted", job.at("cores")},
+                {"cores_used", Json(now["cores"])},
+                {"backlog", Json(now["backlog"])},
+                {"lag_ms", Json(now["lag_ms"])}});
+  }
+  return jobs;
+}
 
 Json notable_nodes(const Json& nodes) {
   constexpr size_t kFewNodes = 12;
@@ -101,7 +152,8 @@ Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
                  {"acknowledged", status.acknowledged()},
                  {"nodes", Json::array()},
                  {"users", users_json(cluster, status.catalog, streams)},
-                 {"streams", Json::array()}};
+                 {"streams", Json::array()},
+                 {"jobs", jobs_json(status)}};
   for (const auto& [id, member] : status.catalog.members)
     result["nodes"].push_back(node_json(status, member));
   for (const StreamStatus& stream : streams) result["streams"].push_back(stream_json(stream));

@@ -13,4 +13,9 @@ nlohmann::ordered_json status_json(const ClusterFile& cluster, const ClusterStat
 /// stop.
 nlohmann::ordered_json notable_nodes(const nlohmann::ordered_json& nodes);
 
+/// Null without one.
+nlohmann::ordered_json pace_json(const std::optional<RunPace>& pace);
+/// The status's `jobs`, as rows of a table. Each gains `cores_wanted`, `cores_used`, `backlog` and `lag_ms`.
+nlohmann::ordered_json job_rows(nlohmann::ordered_json jobs);
+
 }  // namespace seamgrid

@@ -58,6 +58,8 @@ void JobGenerator::on_host_mail(ByteView mail) {
 
 void JobGenerator::on_host_news(HostNews& news) {
   std::optional<JobCatalog> catalog = std::exchange(news.catalog, std::nullopt);
+  if (const StreamChanges changes = std::exchange(news.streams, {}); catalog)
+    catalog->streams = news.is_first ? changes.added : changes.applied_to(catalog_->streams);
   host_ = std::move(news);
   const bool is_current =
       host_.following && loop_.now() < Time(Duration(host_.made_at_ns)) + Policy::kNewsLifetime;
@@ -92,7 +94,10 @@ void JobGenerator::on_counts(RunTag tag, const ProgressNews& news) {
 }
 
 GeneratorReport JobGenerator::report(const Visit& visit) const {
-  GeneratorReport all{.load = load_, .unread_room = host_.unread_room, .cpu_seconds = machine_.cpu_seconds()};
+  GeneratorReport all{.load = load_,
+                      .unread_room = host_.unread_room,
+                      .cpu_seconds = machine_.cpu_seconds(),
+                      .is_slow = taker_.is_slow()};
   for (const auto& [tag, run] : runs_) {
     RunReport& own = all.runs[tag] = report(tag, run);
     if (own.is_ready && visit.runs.contains(tag) && visit.runs.at(tag).wants_needs)
@@ -103,18 +108,28 @@ GeneratorReport JobGenerator::report(const Visit& visit) const {
 
 RunReport JobGenerator::report(RunTag tag, const Run& run) const {
   const RunLoader::Run& loaded = loader_[tag];
-  if (!loaded.devices)
-    return {.failure = std::ranges::count(host_.hopeless, tag) != 0 ? kFilesAreLost : loaded.failure};
+  RunReport own{.is_loading = !loaded.missing.empty()};
+  if (!loaded.devices || own.is_loading)
+    own.failure = std::ranges::count(host_.hopeless, tag) != 0 ? kFilesAreLost : loaded.failure;
+  if (!loaded.planned) return own;
   // The node's loop takes in a catalog before it passes on the host's news of that. See
   // `GeneratorReport::load`.
-  RunReport own{.is_ready = loads_ > run.loads_before};
-  if (!run.share) return own;
-  own.open_streams = run.share->open_streams();
-  const std::map<uint32_t, std::string> failures = run.share->failures();
-  if (failures.empty()) return own;
+  own.is_ready = loaded.devices && loads_ > run.loads_before;
+  std::map<uint32_t, std::string> failures;
+  if (run.share) {
+    own.open_streams = run.share->open_streams();
+    failures = run.share->failures();
+  }
+  if (failures.empty() && own.failure.empty()) return own;
+  std::set<std::set<NodeId>> told;  // One stream that it can't load stands for all with the same replicas.
   for (const StreamRecord& stream : catalog_->streams) {
-    if (stream.job_run == tag && failures.contains(stream.job_stream))
+    if (stream.job_run != tag) continue;
+    if (failures.contains(stream.job_stream)) {
       own.stream_failures[stream.job_stream] = {failures.at(stream.job_stream), stream.replicas};
+    } else if (!own.failure.empty() && !loaded.can_run(stream) &&
+               told.emplace(stream.replicas.begin(), stream.replicas.end()).second) {
+      own.stream_failures[stream.job_stream] = {own.failure, stream.replicas};
+    }
   }
   return own;
 }
@@ -124,9 +139,11 @@ RunReport JobGenerator::report(RunTag tag, const Run& run) const {
 void JobGenerator::tick() {
   const Time now = loop_.now();
   timer_->set(now + Policy::kStep);
-  if (now >= pulsed_at_ + HostPolicy::kPulseEvery) {
+  const WantedPieces before = std::exchange(wanted_pieces_, loader_.wanted_pieces());
+  if (now >= pulsed_at_ + HostPolicy::kPulseEvery || wanted_pieces_ != before) {
     pulsed_at_ = now;
-    links_.send(Topic::kHost, self_, ToHost(GeneratorPulse{follower_.holder(), taker_.is_slow()}));
+    links_.send(Topic::kHost, self_,
+                ToHost(GeneratorPulse{follower_.holder(), taker_.is_slow(), wanted_pieces_}));
   }
   step();
 }
@@ -135,14 +152,18 @@ void JobGenerator::step() {
   SG_CHECK(runs_.size() == catalog_->stream_counts.size());
   loader_.step(catalog_);
   for (auto& [tag, run] : runs_) tend(tag, run);
-  taker_.follow(catalog_, ready_shares());
+  taker_.follow(runnable_catalog(), ready_shares());
   election_.step(state(), followed_at_, follower_.holder());
 }
 
 void JobGenerator::tend(RunTag tag, Run& run) {
   const Time now = loop_.now();
   if (const RunLoader::Run& loaded = loader_[tag]; !run.share) {
-    if (!loaded.devices || loaded.planned->streams.empty()) return;
+    if (!loaded.devices || loaded.planned->streams.empty() || !loaded.missing.empty()) return;
+    // Others wait for a first replica that is loading, but not for one that is ready.
+    if (catalog_->stream_counts.at(tag) < loaded.planned->streams.size() &&
+        loaded.loaded.size() < loaded.planned->plan.devices.size())
+      return;
     run.share = loaded.devices->make_share();
     for (const auto& [index, round] : follower_.counts().cursors(tag))
       starts_.on_least_age(tag, run.share->least_age(index, round));
@@ -165,6 +186,21 @@ std::map<RunTag, Share*> JobGenerator::ready_shares() const {
     ready[record.tag] = runs_.at(record.tag).share.get();
   }
   return ready;
+}
+
+std::shared_ptr<const JobCatalog> JobGenerator::runnable_catalog() {
+  std::map<RunTag, std::set<uint32_t>> missing;
+  for (const auto& [tag, run] : runs_) {
+    if (run.share && !loader_[tag].missing.empty()) missing[tag] = loader_[tag].missing;
+  }
+  if (runnable_.whole == catalog_ && runnable_.missing == missing) return runnable_.part;
+  runnable_ = {catalog_, catalog_, missing};
+  if (missing.empty()) return catalog_;
+  const auto part = std::make_shared<JobCatalog>(*catalog_);
+  std::erase_if(part->streams, [&](const StreamRecord& stream) {
+    return missing.contains(stream.job_run) && !loader_[stream.job_run].can_run(stream);
+  });
+  return runnable_.part = part;
 }
 
 GeneratorState JobGenerator::state() const {

@@ -31,9 +31,10 @@ class JobGenerator {
  private:
   /// An active run.
   struct Run {
-    uint64_t loads_before = 0;     ///< `loads_` when it was first seen.
-    std::shared_ptr<Share> share;  ///< Once its devices are loaded, if it has streams.
-    JobProgress counts;            ///< The most that it has heard from anyone, for its share.
+    uint64_t loads_before = 0;  ///< `loads_` when it was first seen.
+    /// If it has streams, from when it first has the devices of all that are to be on its node.
+    std::shared_ptr<Share> share;
+    JobProgress counts;  ///< The most that it has heard from anyone, for its share.
     bool has_new_counts = false;
     Time asked_for_counts_at;
   };
@@ -51,6 +52,8 @@ class JobGenerator {
   void tend(RunTag tag, Run& run);
   /// The runs whose streams it may take.
   std::map<RunTag, Share*> ready_shares() const;
+  /// Without the streams that have moved to this node, for as long as their devices aren't loaded.
+  std::shared_ptr<const JobCatalog> runnable_catalog();
   GeneratorState state() const;
 
   const NodeId self_;
@@ -66,6 +69,13 @@ class JobGenerator {
   Time heard_node_at_;
   Time followed_at_ = Time::min();
   Time pulsed_at_;
+  WantedPieces wanted_pieces_;  ///< As of that pulse.
+  /// The last `runnable_catalog`, what it was made from, and the devices that it leaves out.
+  struct {
+    std::shared_ptr<const JobCatalog> part;
+    std::shared_ptr<const JobCatalog> whole;
+    std::map<RunTag, std::set<uint32_t>> missing;
+  } runnable_;
 
   std::map<RunTag, Run> runs_;  ///< Invariant: the active runs of `catalog_`, as in `loader_`.
   RunLoader loader_{machine_};

@@ -8,13 +8,14 @@
 
 namespace seamgrid {
 
-/// A run's devices in a generator's memory, and the work that needs them. No method blocks, nor does dropping
-/// this or a share.
+/// Those of a run's devices that a generator has in memory, and the work that needs them. Only `load` blocks,
+/// and dropping this or a share doesn't.
 class LoadedDevices {
  public:
   virtual ~LoadedDevices() = default;
 
-  /// Any thread may call it.
+  /// As `RunDevices::load`. Any thread may call it, and the next.
+  virtual void load(const std::set<uint32_t>& devices) = 0;
   virtual const Model& model(uint32_t device) const = 0;
   virtual std::shared_ptr<Share> make_share() = 0;
   /// The result comes from `GeneratorMachine::take_results`.
@@ -36,8 +37,9 @@ class GeneratorMachine : public LeadMachine {
   // These block. They throw `Unavailable` while the node lacks a piece, and `Error` if they fail.
 
   virtual Blob read(RunTag run, const JobFile& file) = 0;
-  virtual std::shared_ptr<LoadedDevices> load(std::shared_ptr<const PlannedRun> planned,
-                                              const JobRun& run) = 0;
+  /// With none loaded yet.
+  virtual std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun> planned,
+                                                      const JobRun& run) = 0;
   /// The node's store, where its replicas look first.
   virtual std::unique_ptr<Files> open_models() = 0;
 };

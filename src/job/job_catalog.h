@@ -4,6 +4,20 @@
 
 namespace seamgrid {
 
+/// By run, the numbers of some pieces of its devices, in order.
+using WantedPieces = std::map<RunTag, std::vector<uint64_t>>;
+
+/// What takes one list of streams to another. All are in the order of their ids.
+struct StreamChanges {
+  std::vector<StreamId> dropped;  ///< Those that have changed too.
+  std::vector<StreamRecord> added;
+  SG_FIELDS(dropped, added)
+
+  static StreamChanges between(const std::vector<StreamRecord>& before,
+                               const std::vector<StreamRecord>& after);
+  std::vector<StreamRecord> applied_to(const std::vector<StreamRecord>& before) const;
+};
+
 /// The part of the catalog that a generator needs.
 struct JobCatalog {
   std::map<NodeId, Member> members;

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "control/status_json.h"
 #include "job/job_files.h"
 #include "job/policy.h"
 #include "sweep/results/display.h"
@@ -14,7 +15,6 @@ namespace seamgrid {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Detail = StreamSighting::Detail;
 
 Json time_json(int64_t unix_ms) {
   return unix_ms == 0 ? Json()
@@ -55,8 +55,9 @@ Json job_summary(const JobRecord& job) {
 }
 
 const Catalog& JobClient::read_catalog() {
-  catalog_ = cluster_.client().change(
-      catalog_.members.empty() ? cluster_.cluster().members() : catalog_.members, NoChange{});
+  catalog_ =
+      cluster_.client().change(catalog_.members.empty() ? cluster_.cluster().members() : catalog_.members,
+                               NoChange{.without_streams = true});
   return catalog_;
 }
 
@@ -98,8 +99,7 @@ ReadJobFile JobClient::reader() const {
   };
 }
 
-RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detail detail,
-                                  std::map<std::string, PointProgress>* progress) {
+RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlook* outlook) {
   const auto dated = [&](RunResults results) {
     results.report["started_unix_s"] = static_cast<double>(run.started_ms) / 1000;
     return results;
@@ -108,32 +108,37 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detai
   const PlannedRun planned(job, run, reader());
   RunCounts counts;
   if (run.state == RunState::kRunning) {
-    counts.gather(cluster_.client(), catalog_.members, run.tag, detail);
+    counts.gather(cluster_.client(), catalog_.members, run.tag);
     // If it has ended meanwhile, its streams may have gone.
     const JobRecord later = find(job.id);
     if (const JobRun* same = later.run(run.tag); same != nullptr && same->has_ended())
-      return results_now(later, *same, detail);
+      return results_now(later, *same);
+    if (outlook != nullptr) outlook->pace = counts.progress.pace;
   }
-  for (size_t i = 0; progress != nullptr && i < planned.points.size(); ++i) {
+  for (size_t i = 0; outlook != nullptr && i < planned.points.size(); ++i) {
     const std::vector<PointProgress>& points = counts.progress.points;
-    (*progress)[planned.points[i].strong_id] =
-        i < points.size() ? points[i] : PointProgress{.seconds_left = INFINITY};
+    outlook->seconds_left[planned.points[i].strong_id] =
+        i < points.size() ? points[i].seconds_left : INFINITY;
   }
   return dated(results_of(planned, counts, seconds_run(run), run.has_ended()));
 }
 
 Json JobClient::show(const std::string& id) {
   const JobRecord job = find(id);
-  std::map<std::string, PointProgress> progress;
-  Json points = results_now(job, job.current(), Detail::kTally, &progress).report.at("points");
+  Outlook outlook;
+  const Json report = results_now(job, job.current(), &outlook).report;
+  Json points = report.at("points");
   double longest = 0;
   for (Json& point : points) {
-    const double left = job.current().has_ended() ? 0 : progress[point.at("strong_id")].seconds_left;
+    const double left = job.current().has_ended() ? 0 : outlook.seconds_left[point.at("strong_id")];
     point["seconds_left"] = if_finite(left);
     longest = std::max(longest, left);
   }
   Json shown = job_summary(job);
   shown["seconds_left"] = if_finite(longest);
+  shown["page"] = "/job-" + page_key(job);
+  shown["now"] = pace_json(outlook.pace);
+  for (const char* key : {"lag_ms", "worst_stream_lag_p99_ms", "refused"}) shown[key] = report.at(key);
   shown["failed_runs"] = Json::array();
   for (const JobRun& run : job.runs) {
     if (run.state == RunState::kFailed)
@@ -202,7 +207,7 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   Tallies tallies = out.read_tallies();
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
-    RunResults results = results_now(job, run, Detail::kAll);
+    RunResults results = results_now(job, run);
     const JobPlan plan = read_plan(run, reader());
     had_more = tallies.take_count({.seed = plan.seed, .number = number}, results.tallies);
     if (number > known.size()) {

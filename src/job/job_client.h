@@ -17,7 +17,7 @@ class JobClient {
   /// Oldest first.
   std::vector<JobRecord> list();
   JobRecord find(const std::string& id);
-  /// Its state, and each point's shots, errors and time left.
+  /// Its state, lag and pace, and each point's shots, errors and time left.
   nlohmann::ordered_json show(const std::string& id);
   /// Until its last run has ended, through any outage. `on_progress` gets a line now and then.
   JobRecord wait(const std::string& id, const OnProgress& on_progress);
@@ -28,13 +28,18 @@ class JobClient {
   nlohmann::ordered_json fetch(const std::string& id, const Path& out);
 
  private:
+  struct Outlook {
+    std::map<std::string, double> seconds_left;  ///< By `strong_id`.
+    std::optional<RunPace> pace;
+  };
+
+  /// Without its streams.
   const Catalog& read_catalog();
   /// It gives up only if most nodes refuse this client.
   JobRecord find_after_outage(const std::string& id, const OnProgress& on_progress);
   ReadJobFile reader() const;
-  /// What the run has counted so far. Its points' progress goes to `progress`, by `strong_id`.
-  RunResults results_now(const JobRecord& job, const JobRun& run, StreamSighting::Detail detail,
-                         std::map<std::string, PointProgress>* progress = nullptr);
+  /// What the run has counted so far.
+  RunResults results_now(const JobRecord& job, const JobRun& run, Outlook* outlook = nullptr);
 
   const Administration& cluster_;
   Catalog catalog_;

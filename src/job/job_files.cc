@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/random.h"
+#include "catalog/spread.h"
 #include "control/disk_room.h"
 
 namespace seamgrid {
@@ -38,11 +39,9 @@ std::optional<Blob> read_piece(const Path& path, const std::string& id) try {
   return std::nullopt;
 }
 
-/// All of them, from the `first`-th on.
-std::vector<Member> in_turn(const std::map<NodeId, Member>& nodes, uint64_t first) {
-  const auto all = nodes | std::views::values;
-  std::vector<Member> turn(all.begin(), all.end());
-  if (!turn.empty()) std::ranges::rotate(turn, turn.begin() + first % turn.size());
+std::vector<Member> in_turn(const std::map<NodeId, Member>& nodes, const std::string& id) {
+  std::vector<Member> turn;
+  for (const NodeId node : keepers_first(nodes, id)) turn.push_back(nodes.at(node));
   return turn;
 }
 
@@ -127,12 +126,22 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
   return Blob(std::move(whole));
 }
 
+std::vector<NodeId> keepers_first(const std::map<NodeId, Member>& members, const std::string& id) {
+  const auto ids = members | std::views::keys;
+  std::vector<NodeId> order(ids.begin(), ids.end());
+  std::ranges::sort(order, {}, [&](NodeId node) { return checksum(bytes_of(id), node); });
+  Topology(members).spread(order, kDeviceKeepers);
+  return order;
+}
+
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
                      const std::string& id, std::set<NodeId>* lacking) {
   std::string failure;
-  std::vector<Member> untried = in_turn(nodes, 0);
-  std::ranges::shuffle(untried,
-                       std::mt19937_64(random_id()));  // Ids often run along a rack, which may be lost.
+  std::vector<Member> untried = in_turn(nodes, id);
+  const auto others = untried.begin() + std::min(kDeviceKeepers, untried.size());
+  std::mt19937_64 random(random_id());
+  std::shuffle(untried.begin(), others, random);
+  std::shuffle(others, untried.end(), random);
   for (const Duration timeout : {kPromptWithin, kFetchTimeout}) {
     for (const Member& node : std::exchange(untried, {})) {
       const Time asked = Clock::now();
@@ -178,10 +187,10 @@ void JobFileUpload::send_piece() {
       if (!answer.reply) note_failure(id);
     }
   }
-  await_all_but(std::max<size_t>(kCopiesAtOnce / majority_of(nodes_.size()), 1) - 1);
+  await_all_but(std::max<size_t>(kCopiesAtOnce / majority_of(keepers_), 1) - 1);
   file_.bytes += piece_.size();
-  sending_.push_back(std::async(std::launch::async, &JobFileUpload::save, this,
-                                Blob(std::exchange(piece_, {})), file_.pieces.size() + sending_.size()));
+  sending_.push_back(
+      std::async(std::launch::async, &JobFileUpload::save, this, Blob(std::exchange(piece_, {}))));
 }
 
 void JobFileUpload::await_all_but(size_t pieces) {
@@ -193,12 +202,12 @@ bool JobFileUpload::note_failure(NodeId node) {
   return failed_.insert(node).second;
 }
 
-std::string JobFileUpload::save(const Blob& piece, size_t index) {
-  size_t wanted = majority_of(nodes_.size());
-  size_t spare = nodes_.size() - wanted;
+std::string JobFileUpload::save(const Blob& piece) {
+  size_t wanted = majority_of(keepers_);
+  size_t spare = keepers_ - wanted;
   std::string refusal;
-  // Each piece goes to other nodes, so that all of them can help to spread the file.
-  std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * index);
+  std::string piece_id = content_id(piece.view());
+  std::vector<Member> untried = in_turn(nodes_, piece_id);
   for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
     {
       const std::lock_guard lock(mutex_);
@@ -225,7 +234,7 @@ std::string JobFileUpload::save(const Blob& piece, size_t index) {
       untried.push_back(chosen.at(id));
     }
   }
-  return content_id(piece.view());
+  return piece_id;
 }
 
 }  // namespace seamgrid

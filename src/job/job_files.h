@@ -42,18 +42,29 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
 /// A node's answer to `GetJobPiece`, where any other failure leaves that open.
 constexpr const char* kLacksPiece = "it lacks that piece";
 
-/// Asks the nodes in turn, from a random one on. Throws `Unavailable` if none has it. Those that say so are
-/// added to `lacking`.
+/// With `replicas`, so many nodes keep each piece of a run's devices, and others fetch it only to load it.
+/// Their majority then survives more failures than a stream does. All nodes keep the other files.
+constexpr size_t kDeviceKeepers = 9;
+inline size_t device_keepers(const ClusterFile& cluster) {
+  return cluster.replicas != 0 ? kDeviceKeepers : SIZE_MAX;
+}
+/// All members, with that piece's keepers first. Those are spread over the racks, and change little with the
+/// members.
+std::vector<NodeId> keepers_first(const std::map<NodeId, Member>& members, const std::string& id);
+
+/// Asks its keepers and then the others, each in a random order. Throws `Unavailable` if none has it. Those
+/// that say so are added to `lacking`.
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
                      const std::string& id, std::set<NodeId>* lacking = nullptr);
 
-/// Writes a file to the cluster, a few pieces at a time. Each is saved on a majority of the nodes. Once a
-/// record names it, the others fetch it.
+/// Writes a file to the cluster, a few pieces at a time. Each is saved on a majority of its keepers, or on
+/// others in their places. Once a record names it, the rest fetch it.
 class JobFileUpload {
  public:
   /// `client` must outlive this.
-  JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, RunTag run)
-      : client_(client), nodes_(std::move(nodes)), run_(run) {}
+  JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, RunTag run,
+                size_t keepers = SIZE_MAX)
+      : client_(client), nodes_(std::move(nodes)), run_(run), keepers_(std::min(keepers, nodes_.size())) {}
 
   /// These two throw `Error` if too many nodes refuse, and `Unavailable` if too few answer.
   void append(ByteView bytes);
@@ -64,13 +75,14 @@ class JobFileUpload {
   void send_piece();
   void await_all_but(size_t pieces);
   /// Returns its id. Any thread may call it, and the next.
-  std::string save(const Blob& piece, size_t index);
+  std::string save(const Blob& piece);
   /// False if it had failed before.
   bool note_failure(NodeId node);
 
   const ControlClient& client_;
   const std::map<NodeId, Member> nodes_;
   const RunTag run_;
+  const size_t keepers_;
   std::mutex mutex_;
   std::set<NodeId> failed_;  ///< They are tried last. `mutex_` guards it.
   Bytes piece_;

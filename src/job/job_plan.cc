@@ -79,6 +79,12 @@ void check_labels(const JobPlan& plan) {
 void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
   if (const double seconds = plan.seconds.value_or(0); !(seconds >= 0 && seconds <= kMaxSweepSeconds))
     throw Error("the job's plan is malformed");
+  if (!plan.sizes.empty() && plan.sizes.size() != plan.entries.size())
+    throw Error("the job's plan is malformed");
+  // An ended run's record no longer names its devices.
+  for (uint64_t left = run.has_ended() ? UINT64_MAX : run.devices.bytes; const auto& device : plan.devices) {
+    if (device.bytes > std::exchange(left, left - device.bytes)) throw Error("the job's plan is malformed");
+  }
   std::map<std::string, uint64_t> streams;
   for (const JobPlan::Entry& stored : plan.entries) {
     const StreamEntry& entry = stored.entry;
@@ -121,19 +127,46 @@ std::set<Round> JobPlan::shot_lengths(size_t device) const {
   return lengths;
 }
 
-RunRoom JobPlan::room(const std::string& owner, const std::function<const Model&(uint32_t)>& model_of) const {
+StreamSizes StreamSizes::of(const Model& model, Round shot_length) {
+  const Round window = seamgrid::window_rounds(model);
+  const uint64_t reserve = kReservedWindows * coded_bytes(model, window);
+  if (model.windowing().core != 0) return {reserve, model.bytes().size(), reserve, window};
+  // Shots that are decoded whole may be longer than the model's own.
+  return {reserve, model.bytes().size(), std::max(reserve, coded_bytes(model, shot_length)), shot_length};
+}
+
+std::vector<StreamSizes> JobPlan::measure(const std::function<const Model&(uint32_t)>& model_of) const {
+  std::vector<StreamSizes> found;
+  found.reserve(entries.size());
+  for (const Entry& stored : entries)
+    found.push_back(stored.unlogged ? StreamSizes{}
+                                    : StreamSizes::of(model_of(stored.device), stored.shot_length));
+  return found;
+}
+
+RunRoom JobPlan::room(const std::string& owner, const std::vector<StreamSizes>& by_entry) const {
   RunRoom room;
-  for (const Entry& stored : entries) {
-    if (stored.unlogged) continue;
-    const Model& model = model_of(stored.device);
-    const uint64_t reserve = kReservedWindows * coded_bytes(model, window_rounds(model));
-    // Shots that are decoded whole may be longer than the model's own.
-    const uint64_t shot = model.windowing().core == 0 ? coded_bytes(model, stored.shot_length) : 0;
-    auto& [in_all, largest] = room.users[stored.entry.user.empty() ? owner : stored.entry.user];
-    in_all = static_cast<uint64_t>(std::min(in_all + double(stored.entry.count) * reserve, 1e15));
-    largest = std::max({largest, reserve, shot});
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (entries[i].unlogged) continue;
+    const StreamEntry& entry = entries[i].entry;
+    auto& [in_all, largest] = room.users[entry.user.empty() ? owner : entry.user];
+    in_all =
+        static_cast<uint64_t>(std::min(in_all + double(entry.count) * by_entry.at(i).reserved_bytes, 1e15));
+    largest = std::max(largest, by_entry.at(i).most_bytes);
   }
   return room;
+}
+
+std::set<uint64_t> JobPlan::pieces_of(const std::set<uint32_t>& wanted) const {
+  std::set<uint64_t> pieces;
+  uint64_t end = 0;
+  for (uint32_t device = 0; device < devices.size(); ++device) {
+    const uint64_t begin = std::exchange(end, end + devices[device].bytes);
+    if (!wanted.contains(device)) continue;
+    for (uint64_t piece = begin / JobFile::kPieceBytes; piece * JobFile::kPieceBytes < end; ++piece)
+      pieces.insert(piece);
+  }
+  return pieces;
 }
 
 JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
@@ -194,6 +227,7 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
     } else {
       logged.push_back(entry);
       places.insert(places.end(), stored.entry.count, {index->second, stored.device});
+      entry_of.resize(places.size(), &stored - plan.entries.data());
     }
   }
   earlier.add_points(new_points);

@@ -144,8 +144,12 @@ void carry_out(const PlannedRun& run, const JobRun& record, const JobFiles& file
   RangeDealer dealer;
   dealer.add_run(run.tag, run.points);
   try {
-    const RunDevices devices(run.plan, record, files);
-    run.plan.room(run.owner, [&](uint32_t device) -> const Model& { return devices[device]->model; });
+    RunDevices devices(run.plan);
+    std::set<uint32_t> used;
+    for (const JobPlan::Entry& entry : run.plan.entries) used.insert(entry.device);
+    devices.load(used, run.plan, record, files);
+    run.plan.room(run.owner,
+                  run.plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; }));
     for (uint32_t i = 0; i < std::min<size_t>(run.streams.size(), 4); ++i) {
       run.wanted_stream(i);
       StreamPlan plan = run.streams[i].plan;

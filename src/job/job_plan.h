@@ -10,6 +10,17 @@ namespace seamgrid {
 /// that fixed those. It doesn't follow the program's version, so jobs count on through an upgrade.
 constexpr std::string_view kJobFormat = "0.2.0";
 
+/// What one stream of an entry takes of a node.
+struct StreamSizes {
+  uint64_t reserved_bytes = 0;  ///< See `StreamRecord`, for the next too.
+  uint64_t model_bytes = 0;
+  uint64_t most_bytes = 0;  ///< That it must be able to hold.
+  Round window_rounds = 0;  ///< So many may have to be saved before the first of them is corrected.
+  SG_FIELDS(reserved_bytes, model_bytes, most_bytes, window_rounds)
+
+  static StreamSizes of(const Model& model, Round shot_length);
+};
+
 /// The contents of `JobRun::plan`: a workload with its models built, so that nodes need no Python.
 struct JobPlan {
   struct Entry {
@@ -42,7 +53,10 @@ struct JobPlan {
   std::string record;    ///< For run.json.
   std::vector<Entry> entries;
   std::vector<StoredDevice> devices;
-  SG_FIELDS(program, seed, seconds, workload, record, entries, devices)
+  /// By entry, so that streams can be placed before any node has their models. Whoever loads a device checks
+  /// them. Earlier releases give none.
+  std::vector<StreamSizes> sizes;
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes)
 
   /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
   /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark
@@ -53,7 +67,11 @@ struct JobPlan {
   std::string format() const;
 
   std::set<Round> shot_lengths(size_t device) const;
-  RunRoom room(const std::string& owner, const std::function<const Model&(uint32_t device)>& model_of) const;
+  /// What `sizes` should be.
+  std::vector<StreamSizes> measure(const std::function<const Model&(uint32_t device)>& model_of) const;
+  RunRoom room(const std::string& owner, const std::vector<StreamSizes>& by_entry) const;
+  /// The numbers of the pieces of `JobRun::devices` that hold these.
+  std::set<uint64_t> pieces_of(const std::set<uint32_t>& wanted) const;
 };
 
 /// The contents of `JobRun::result`.
@@ -106,7 +124,8 @@ struct PlannedRun {
   Tallies earlier;            ///< With this run's points too.
   std::vector<Point> points;  ///< In the order in which the plan's entries first name them.
   std::vector<NamedPlan> streams;
-  std::vector<StreamPlace> places;  ///< As in `streams`.
+  std::vector<StreamPlace> places;  ///< As in `streams`, like the next.
+  std::vector<uint32_t> entry_of;
 };
 
 /// Both are stored with a format version and a checksum.

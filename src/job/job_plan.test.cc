@@ -17,7 +17,9 @@ void load(const std::function<void(JobPlan&, JobPlan::Entry&)>& spoil) {
   plan.entries.push_back({{}, 0, 10, true, work_of_shot(device->model, 10), "id", R"({"rounds": 10})", "uf"});
   spoil(plan, plan.entries[0]);
 
-  const JobRun record{.tag = 1, .streams = {{"ada", 0}}, .devices = {stored.size(), {content_id(stored)}}};
+  const JobRun record{.tag = 1,
+                      .streams = {{"ada", plan.entries[0].unlogged ? 0 : 1}},
+                      .devices = {stored.size(), {content_id(stored)}}};
   const JobRecord job{"id", "ada", "test", {record}};
   const std::string text = write_record(plan);
   const PlannedRun run(job, job.runs[0],
@@ -25,7 +27,7 @@ void load(const std::function<void(JobPlan&, JobPlan::Entry&)>& spoil) {
   const TemporaryDirectory directory;
   const JobFiles files(directory.path());
   files.save(record.tag, stored);
-  const RunDevices devices(run.plan, record, files);
+  RunDevices(run.plan).load({0}, run.plan, record, files);
 }
 
 TEST(JobPlan, IsRefusedIfItWouldCrashAGeneratorOrNeverEnd) {
@@ -39,9 +41,25 @@ TEST(JobPlan, IsRefusedIfItWouldCrashAGeneratorOrNeverEnd) {
       [](JobPlan&, JobPlan::Entry& entry) { entry.strong_id = "\xff"; },
       [](JobPlan&, JobPlan::Entry& entry) { entry.shot_work = INFINITY; },
       [](JobPlan&, JobPlan::Entry& entry) { entry.shot_work = 1; },
+      [](JobPlan& plan, JobPlan::Entry&) { plan.devices[0].bytes = UINT64_MAX; },
+      [](JobPlan& plan, JobPlan::Entry&) { plan.sizes.resize(2); },
       [](JobPlan& plan, JobPlan::Entry&) { plan.record = "{}"; },
       [](JobPlan& plan, JobPlan::Entry&) { plan.seconds = -INFINITY; }};
   for (size_t i = 0; i < spoilers.size(); ++i) EXPECT_THROW(load(spoilers[i]), Error) << i;
+}
+
+TEST(JobPlan, IsRefusedIfItUnderstatesAStreamsRoom) {
+  const auto stating = [](StreamSizes sizes) {
+    return [sizes](JobPlan& plan, JobPlan::Entry& entry) {
+      entry.unlogged = false;
+      plan.sizes = {sizes};
+    };
+  };
+  constexpr uint64_t kPlenty = 1 << 30;
+  EXPECT_NO_THROW(load(stating({kPlenty, kPlenty, kPlenty})));
+  EXPECT_THROW(load(stating({1, kPlenty, kPlenty})), Error);
+  EXPECT_THROW(load(stating({kPlenty, 1, kPlenty})), Error);
+  EXPECT_THROW(load(stating({kPlenty, kPlenty, 1})), Error);
 }
 
 TEST(JobPlan, OfTheSecondReleaseRunsWhateverThisProgramsVersion) {

@@ -1,5 +1,7 @@
 #include "job/job_report.h"
 
+#include <ranges>
+
 #include "job/policy.h"
 #include "job/range_lease.h"
 #include "sweep/results/report.h"
@@ -11,6 +13,35 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kGatherTimeout = std::chrono::seconds(5);
+
+using Sightings = std::map<NodeId, std::vector<StreamSighting>>;
+
+std::pair<bool, Round> reach_of(const StreamSighting& stream) { return {stream.cursor.done, stream.round}; }
+
+bool has_reached(const RunCounts& counts, const StreamSighting& stream) {
+  const auto kept = counts.streams.find(stream.index);
+  return kept != counts.streams.end() && reach_of(kept->second) >= reach_of(stream);
+}
+
+/// Whom to ask for each cursor that `counts` lacks, in the order of their indices. Ties are spread evenly.
+Sightings sources_of(const Sightings& told, const RunCounts& counts) {
+  std::map<uint32_t, std::vector<std::pair<NodeId, const StreamSighting*>>> holders;
+  for (const auto& [node, streams] : told) {
+    for (const StreamSighting& stream : streams) {
+      if (!has_reached(counts, stream)) holders[stream.index].emplace_back(node, &stream);
+    }
+  }
+  Sightings sources;
+  std::map<NodeId, ptrdiff_t> asked;
+  for (const auto& [index, nodes] : holders) {
+    const auto [node, stream] = std::ranges::max(nodes, {}, [&](const auto& holder) {
+      return std::pair(reach_of(*holder.second), -asked[holder.first]);
+    });
+    sources[node].push_back(*stream);
+    ++asked[node];
+  }
+  return sources;
+}
 
 StreamFigures figures_of(const RunCounts& counts, uint32_t index) try {
   const auto found = counts.streams.find(index);
@@ -121,28 +152,51 @@ std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProg
 
 void RunCounts::add(const StreamSighting& stream) {
   const auto [kept, is_new] = streams.try_emplace(stream.index, stream);
-  if (std::pair(stream.cursor.done, stream.round) >= std::pair(kept->second.cursor.done, kept->second.round))
-    kept->second = stream;
+  if (reach_of(stream) >= reach_of(kept->second)) kept->second = stream;
 }
 
 std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                                   RunTag run, StreamSighting::Detail detail) {
-  std::set<NodeId> answered;
+                                   RunTag run) {
+  using Detail = StreamSighting::Detail;
+  Sightings told;
   std::string failure;
   for (auto& [node, answer] :
-       client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, detail, true}), kGatherTimeout)) {
+       client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, Detail::kDone, true}), kGatherTimeout)) {
     if (!answer.reply) {
       failure = answer.failure;
       continue;
     }
-    answered.insert(node);
-    for (const StreamSighting& stream : answer.reply->streams) add(stream);
+    told[node] = std::move(answer.reply->streams);
     progress.merge(answer.reply->progress[run]);
   }
-  if (answered.size() < majority_of(nodes.size()))
-    throw Unavailable("only {} of {} nodes gave the job's counts: {}", answered.size(), nodes.size(),
-                      failure);
-  return answered;
+  // Each turn but the last drops a node.
+  for (RunCounts whole; told.size() >= majority_of(nodes.size());) {
+    std::map<NodeId, std::future<JobSurvey>> replies;
+    const Sightings sources = sources_of(told, whole);
+    for (const auto& [node, wanted] : sources) {
+      SurveyJobs survey{.run = run, .streams = Detail::kAll};
+      std::ranges::transform(wanted, std::back_inserter(survey.indices.emplace()), &StreamSighting::index);
+      replies[node] = std::async(std::launch::async, [&client, member = nodes.at(node), survey] {
+        return client.ask<JobSurvey>(member, JobRequest(survey), kGatherTimeout);
+      });
+    }
+    const size_t before = told.size();
+    for (auto& [node, reply] : replies) {
+      try {
+        for (const StreamSighting& stream : reply.get().streams) whole.add(stream);
+        if (!std::ranges::all_of(sources.at(node), std::bind_front(has_reached, std::cref(whole))))
+          throw Unavailable("node {} no longer has a cursor that it had", node);
+      } catch (const Error& error) {
+        failure = error.what();
+        told.erase(node);
+      }
+    }
+    if (told.size() != before) continue;
+    for (const auto& [index, stream] : whole.streams) add(stream);
+    const auto answered = told | std::views::keys;
+    return {answered.begin(), answered.end()};
+  }
+  throw Unavailable("only {} of {} nodes gave the job's counts: {}", told.size(), nodes.size(), failure);
 }
 
 std::vector<Tally> RunCounts::logged_tallies(const PlannedRun& run) const {

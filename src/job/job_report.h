@@ -13,9 +13,9 @@ struct RunCounts {
   JobProgress progress;
 
   void add(const StreamSighting& stream);
-  /// Asks all nodes, and returns those that answered. Throws `Unavailable` unless they are a majority.
-  std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                          StreamSighting::Detail detail);
+  /// Asks all nodes how far their cursors are, and then one node for each whole cursor. Returns those that
+  /// answered. Throws `Unavailable` unless they are a majority.
+  std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run);
   /// The tallies of the run's streams, by point. If `progress` has more, a stream is away or deleted, and
   /// that is given.
   std::vector<Tally> logged_tallies(const PlannedRun& run) const;

@@ -48,14 +48,14 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override { ranges_.keep_only(runs); }
 
   Blob read(RunTag run, const JobFile& file) override { return files_.load(run, file); }
-  std::shared_ptr<LoadedDevices> load(std::shared_ptr<const PlannedRun> planned, const JobRun& run) override {
-    auto devices = std::make_shared<const RunDevices>(planned->plan, run, files_);
-    return make_dropped_aside<Devices>(*this, std::move(planned), std::move(devices));
+  std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun> planned,
+                                              const JobRun& run) override {
+    return make_dropped_aside<Devices>(*this, std::move(planned), run);
   }
   std::unique_ptr<Files> open_models() override { return std::make_unique<Directory>(data_dir_ / "models"); }
 
   std::set<NodeId> gather(RunCounts& counts, const std::map<NodeId, Member>& nodes, RunTag run) override {
-    return counts.gather(control_, nodes, run, StreamSighting::Detail::kAll);
+    return counts.gather(control_, nodes, run);
   }
   Catalog read_catalog() override {
     return control_.ask<Catalog>(cluster_.node(self_), CatalogChange(NoChange{}), LeadPolicy::kChangeTimeout);
@@ -69,10 +69,12 @@ class LocalGeneratorMachine final : public GeneratorMachine {
  private:
   class Devices final : public LoadedDevices {
    public:
-    Devices(LocalGeneratorMachine& machine, std::shared_ptr<const PlannedRun> planned,
-            std::shared_ptr<const RunDevices> devices)
-        : machine_(machine), planned_(std::move(planned)), devices_(std::move(devices)) {}
+    Devices(LocalGeneratorMachine& machine, std::shared_ptr<const PlannedRun> planned, JobRun record)
+        : machine_(machine), planned_(std::move(planned)), record_(std::move(record)) {}
 
+    void load(const std::set<uint32_t>& devices) override {
+      devices_->load(devices, planned_->plan, record_, machine_.files_);
+    }
     const Model& model(uint32_t device) const override { return (*devices_)[device]->model; }
     std::shared_ptr<Share> make_share() override {
       return machine_.make_dropped_aside<RunShare>(planned_, devices_, machine_.client_,
@@ -83,7 +85,8 @@ class LocalGeneratorMachine final : public GeneratorMachine {
    private:
     LocalGeneratorMachine& machine_;
     const std::shared_ptr<const PlannedRun> planned_;
-    const std::shared_ptr<const RunDevices> devices_;
+    const JobRun record_;
+    const std::shared_ptr<RunDevices> devices_ = std::make_shared<RunDevices>(planned_->plan);
   };
 
   /// A share's tasks may take a while to stop, and devices to be freed.

@@ -19,25 +19,53 @@ struct Group {
   uint64_t bytes = 0;
 };
 
+/// Each has consecutive devices.
+std::vector<Group> groups_of(const std::set<uint32_t>& wanted, const JobPlan& plan) {
+  std::vector<Group> groups;
+  uint64_t offset = 0;
+  for (uint32_t device = 0; device < plan.devices.size(); offset += plan.devices[device++].bytes) {
+    if (!wanted.contains(device)) continue;
+    if (groups.empty() || groups.back().end != device || groups.back().bytes >= kGroupBytes)
+      groups.push_back({device, device, offset});
+    ++groups.back().end;
+    groups.back().bytes += plan.devices[device].bytes;
+  }
+  return groups;
+}
+
+void check_entry(const JobPlan& plan, size_t index, const std::shared_ptr<const Device>& device) {
+  const JobPlan::Entry& entry = plan.entries[index];
+  if (entry.unlogged) {
+    if (needs_log({entry.entry, device, entry.shot_length}))
+      throw Error("the job's plan has an unlogged point that needs the log");
+    // Leases and their parts are sized by it, and nothing ends one early.
+    if (!(std::abs(entry.shot_work / work_of_shot(device->model, entry.shot_length) - 1) < 0.01))
+      throw Error("the job's plan misstates the work of a shot");
+  } else if (!plan.sizes.empty()) {
+    // The catalog has given room by them.
+    const StreamSizes& stated = plan.sizes[index];
+    const StreamSizes found = StreamSizes::of(device->model, entry.shot_length);
+    if (stated.reserved_bytes < found.reserved_bytes || stated.model_bytes < found.model_bytes ||
+        stated.most_bytes < found.most_bytes)
+      throw Error("the job's plan misstates the room that a stream needs");
+  }
+}
+
 }  // namespace
 
-RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& files)
-    : slots_(plan.devices.size()) {
+RunDevices::RunDevices(const JobPlan& plan) : slots_(plan.devices.size()) {
   if (plan.format() != kJobFormat)
     throw Error("its models are in the format of version {}; upgrade the nodes, and extend it",
                 plan.format());
-  if (!std::ranges::all_of(run.devices.pieces, [&](const std::string& id) { return files.has(run.tag, id); }))
-    throw Unavailable("this node is still fetching the job's models");
-  std::vector<Group> groups(1);
-  for (const JobPlan::StoredDevice& stored : plan.devices) {
-    if (const Group last = groups.back(); last.bytes >= kGroupBytes)
-      groups.push_back({last.end, last.end, last.offset + last.bytes});
-    Group& group = groups.back();
-    if (stored.bytes > run.devices.bytes - group.offset - group.bytes)
-      throw Error("the job's plan is malformed");
-    ++group.end;
-    group.bytes += stored.bytes;
+}
+
+void RunDevices::load(const std::set<uint32_t>& wanted, const JobPlan& plan, const JobRun& run,
+                      const JobFiles& files) {
+  for (const uint64_t piece : plan.pieces_of(wanted)) {
+    if (!files.has(run.tag, run.devices.pieces.at(piece)))
+      throw Unavailable("this node is still fetching the job's models");
   }
+  const std::vector<Group> groups = groups_of(wanted, plan);
   parallel_for(groups.size(), std::min(usable_cores(), kMostThreads), [&](size_t i) {
     const auto [first, end, offset, bytes] = groups[i];
     constexpr uint64_t kPiece = JobFile::kPieceBytes;
@@ -54,14 +82,9 @@ RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& f
       slots_[index].device = std::make_shared<const Device>(std::move(device));
     }
   });
-  for (const JobPlan::Entry& entry : plan.entries) {
-    if (!entry.unlogged) continue;
-    const std::shared_ptr<const Device>& device = slots_[entry.device].device;
-    if (needs_log({entry.entry, device, entry.shot_length}))
-      throw Error("the job's plan has an unlogged point that needs the log");
-    // Leases and their parts are sized by it, and nothing ends one early.
-    if (!(std::abs(entry.shot_work / work_of_shot(device->model, entry.shot_length) - 1) < 0.01))
-      throw Error("the job's plan misstates the work of a shot");
+  for (size_t i = 0; i < plan.entries.size(); ++i) {
+    if (const uint32_t device = plan.entries[i].device; wanted.contains(device))
+      check_entry(plan, i, slots_[device].device);
   }
 }
 

@@ -5,11 +5,15 @@
 
 namespace seamgrid {
 
-/// A run's devices in a generator's memory. For any threads.
+/// Those of a run's devices that a generator has in memory. For any threads.
 class RunDevices {
  public:
-  /// Throws `Unavailable` while the node lacks a piece, and `Error` if they can't be read.
-  RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& files);
+  /// It has none yet. Throws `Error` if this program can't read them.
+  explicit RunDevices(const JobPlan& plan);
+
+  /// No other thread may use these devices until it has returned. Throws `Unavailable` while the node lacks a
+  /// piece, and `Error` if they can't be read.
+  void load(const std::set<uint32_t>& wanted, const JobPlan& plan, const JobRun& run, const JobFiles& files);
 
   const std::shared_ptr<const Device>& operator[](uint32_t device) const { return slots_.at(device).device; }
   /// The first call builds them.

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rounds/window_size.h"
-
 namespace seamgrid {
 
 void RunLoader::step(std::shared_ptr<const JobCatalog> catalog) {
@@ -13,7 +11,7 @@ void RunLoader::step(std::shared_ptr<const JobCatalog> catalog) {
     if (!job.current().is_active()) continue;
     std::shared_ptr<Loading>& run = runs_[job.current().tag];
     if (!run) run = std::make_shared<Loading>();
-    if (is_new) run->has_stored_all = false;
+    if (is_new) review(*run);
     if (run->is_busy || machine_.loop().now() < run->rests_until || busy_ == Policy::kLoadsAtOnce) continue;
     if (Work work = next_work(job, *run)) start(id, run, std::move(work));
   }
@@ -40,15 +38,46 @@ void RunLoader::start(const std::string& job, const std::shared_ptr<Loading>& ru
       if (!loading) return;
       loading->is_busy = false;
       loading->rests_until = machine_.loop().now() + rest;
-      if (then) then(*loading);
+      if (!then) return;
+      loading->failure.clear();
+      then(*loading);
+      review(*loading);
       SG_CHECK(loading->planned || !loading->devices);
     });
   });
 }
 
-RunLoader::Work RunLoader::next_work(const JobRecord& job, Loading& run) {
-  if (run.devices) return run.has_stored_all ? nullptr : store_models(run);
-  if (run.planned) return load_devices(job.current(), run.planned);
+void RunLoader::review(Loading& run) const {
+  if (!run.planned) return;
+  const JobPlan& plan = run.planned->plan;
+  run.missing.clear();
+  run.unstored.clear();
+  const auto want = [&](uint32_t device) {
+    if (!run.loaded.contains(device)) run.missing.insert(device);
+  };
+  for (const JobPlan::Entry& entry : plan.entries) {
+    if (entry.unlogged || catalog_->share_of_streams == 1 || plan.sizes.empty()) want(entry.device);
+  }
+  for (const StreamRecord& stream : catalog_->streams) {
+    if (stream.job_run != run.planned->tag) continue;
+    const uint32_t device = run.planned->places.at(stream.job_stream).device;
+    want(device);
+    if (!run.stored_models.contains(stream.model_id)) run.unstored.try_emplace(stream.model_id, device);
+  }
+}
+
+WantedPieces RunLoader::wanted_pieces() const {
+  WantedPieces wanted;
+  for (const auto& [tag, run] : runs_) {
+    if (run->missing.empty()) continue;
+    std::ranges::copy(run->planned->plan.pieces_of(run->missing), std::back_inserter(wanted[tag]));
+  }
+  return wanted;
+}
+
+RunLoader::Work RunLoader::next_work(const JobRecord& job, const Loading& run) {
+  if (Work work = store_models(run)) return work;
+  if (run.planned) return run.devices && run.missing.empty() ? nullptr : load_devices(job.current(), run);
   return [&machine = machine_, job] {
     const auto planned = std::make_shared<const PlannedRun>(
         job, job.current(), std::bind_front(&GeneratorMachine::read, &machine));
@@ -56,29 +85,24 @@ RunLoader::Work RunLoader::next_work(const JobRecord& job, Loading& run) {
   };
 }
 
-RunLoader::Work RunLoader::load_devices(const JobRun& record, std::shared_ptr<const PlannedRun> planned) {
-  return [&machine = machine_, record, planned = std::move(planned)] {
-    const std::shared_ptr<LoadedDevices> devices = machine.load(planned, record);
-    RunNeeds needs{planned->plan.room(
-        planned->owner, [&](uint32_t device) -> const Model& { return devices->model(device); })};
-    for (uint32_t device = 0; device < planned->plan.devices.size(); ++device) {
-      const Model& model = devices->model(device);
-      needs.sizes.push_back(
-          {kReservedWindows * coded_bytes(model, window_rounds(model)), model.bytes().size()});
-    }
-    return [devices, needs](Loading& loaded) {
+RunLoader::Work RunLoader::load_devices(const JobRun& record, const Loading& run) {
+  return [&machine = machine_, record, planned = run.planned, opened = run.devices, wanted = run.missing] {
+    const std::shared_ptr<LoadedDevices> devices = opened ? opened : machine.open_devices(planned, record);
+    devices->load(wanted);
+    const JobPlan& plan = planned->plan;
+    RunNeeds needs{.sizes = plan.sizes};
+    if (needs.sizes.empty()) needs.sizes = plan.measure(std::bind_front(&LoadedDevices::model, devices));
+    needs.room = plan.room(planned->owner, needs.sizes);
+    return [devices, needs, wanted](Loading& loaded) {
       std::tie(loaded.devices, loaded.needs) = std::tie(devices, needs);
+      loaded.loaded.insert(wanted.begin(), wanted.end());
     };
   };
 }
 
-RunLoader::Work RunLoader::store_models(Loading& run) {
-  std::map<std::string, uint32_t> wanted;
-  for (const StreamRecord& stream : catalog_->streams) {
-    if (stream.job_run == run.planned->tag && !run.stored_models.contains(stream.model_id))
-      wanted.emplace(stream.model_id, run.planned->places.at(stream.job_stream).device);
-  }
-  run.has_stored_all = wanted.empty();
+RunLoader::Work RunLoader::store_models(const Loading& run) {
+  std::map<std::string, uint32_t> wanted = run.unstored;
+  std::erase_if(wanted, [&](const auto& model) { return !run.loaded.contains(model.second); });
   if (wanted.empty()) return nullptr;
   return [&machine = machine_, devices = run.devices, wanted] {
     const std::unique_ptr<Files> store = machine.open_models();

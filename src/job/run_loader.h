@@ -7,8 +7,8 @@
 namespace seamgrid {
 
 /// Gets a generator ready for the active runs, on threads beside its loop. It reads each one's plan, which is
-/// all that a lead needs, and then its devices. It also puts the models of the node's streams in the node's
-/// store, since no client uploads them.
+/// all that a lead needs, and then the devices that it may run: those of its node's streams, and of unlogged
+/// points. It also puts the streams' models in the node's store, since no client uploads them.
 class RunLoader {
  public:
   struct Policy {
@@ -24,9 +24,17 @@ class RunLoader {
 
   struct Run {
     std::shared_ptr<const PlannedRun> planned;
-    std::shared_ptr<LoadedDevices> devices;  ///< Invariant: only with a plan. It comes with `needs`.
+    /// Invariant: only with a plan, `needs`, and the devices of all unlogged points.
+    std::shared_ptr<LoadedDevices> devices;
     RunNeeds needs;
+    std::set<uint32_t> loaded;
+    std::set<uint32_t>
+        missing;          ///< Devices that it may run, by the last step's catalog, and has yet to load.
     std::string failure;  ///< Of the last try, if there was one.
+
+    bool can_run(const StreamRecord& stream) const {
+      return !missing.contains(planned->places.at(stream.job_stream).device);
+    }
   };
 
   /// `machine` must outlive this, whose loop must have stopped by its end.
@@ -37,21 +45,25 @@ class RunLoader {
   void step(std::shared_ptr<const JobCatalog> catalog);
   /// Only of a run that is active in that catalog.
   const Run& operator[](RunTag run) const { return *runs_.at(run); }
+  /// Those that hold the missing devices.
+  WantedPieces wanted_pieces() const;
 
  private:
   struct Loading : Run {
     bool is_busy = false;
     Time rests_until;
     std::set<std::string> stored_models;
-    bool has_stored_all = false;  ///< That `catalog_` needs.
+    std::map<std::string, uint32_t> unstored;  ///< The devices of the other models that the node needs.
   };
   /// Blocks, and returns what to do on the loop.
   using Work = std::function<std::function<void(Loading&)>()>;
 
+  /// Works out `missing` and `unstored`.
+  void review(Loading& run) const;
   /// Null if there is none.
-  Work next_work(const JobRecord& job, Loading& run);
-  Work load_devices(const JobRun& record, std::shared_ptr<const PlannedRun> planned);
-  Work store_models(Loading& run);
+  Work next_work(const JobRecord& job, const Loading& run);
+  Work load_devices(const JobRun& record, const Loading& run);
+  Work store_models(const Loading& run);
   void start(const std::string& job, const std::shared_ptr<Loading>& run, Work work);
 
   GeneratorMachine& machine_;

@@ -96,7 +96,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
                     .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
   plan.mark_joint_rules();
-  run.room = plan.room(owner, [&](uint32_t device) -> const Model& { return devices[device]->model; });
+  plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
+  run.room = plan.room(owner, plan.sizes);
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster(), caller, run);
@@ -118,12 +119,14 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
     Device::checked(stored, plan.shot_lengths(i));  // As the generators will.
     plan.devices[i] = {stored.size(), devices[i]->model.id(), devices[i]->model.version()};
   });
-  JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
+  JobFileUpload of_devices(cluster.client(), before.catalog.members, run.tag,
+                           device_keepers(cluster.cluster()));
   for (size_t i = 0; i < devices.size(); ++i) {
     status.show(fmt::format("Sending models: {} of {}", i, devices.size()));
-    upload.append(devices[i]->stored_form());
+    of_devices.append(devices[i]->stored_form());
   }
-  run.devices = upload.finish();
+  run.devices = of_devices.finish();
+  JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
   upload.append(bytes_of(write_record(plan, ClusterVersion::k2)));
   run.plan = upload.finish();
   upload.append(bytes_of(write_record(curves_of(plan), ClusterVersion::k2)));

@@ -25,12 +25,13 @@ Blob stored_plan(const JobOptions& options) {
                                 .shot_work = JobPolicy::kWorkPerSecond / 100,
                                 .metadata = R"({"rounds": null})",
                                 .decoder = "simulated"};
-  JobPlan plan{.seconds = options.seconds,
-               .record = R"({"name": "simulated", "scale": 1})",
-               .devices = {{0, shots.model_id(), shots.model().version()}}};
-  for (uint32_t i = 0; i < options.clocked_points + options.unlogged_points; i++)
-    plan.entries.emplace_back(i < options.clocked_points ? clocked : unlogged).strong_id =
-        fmt::format("point{}", i);
+  JobPlan plan{.seconds = options.seconds, .record = R"({"name": "simulated", "scale": 1})"};
+  for (uint32_t i = 0; i < options.clocked_points + options.unlogged_points; i++) {
+    JobPlan::Entry& entry = plan.entries.emplace_back(i < options.clocked_points ? clocked : unlogged);
+    std::tie(entry.strong_id, entry.device) = std::pair(fmt::format("point{}", i), i);
+    plan.devices.push_back({0, shots.model_id(), shots.model().version()});
+  }
+  plan.sizes = plan.measure([&](uint32_t) -> const Model& { return shots.model(); });
   const std::string record = write_record(plan);
   return Blob(Bytes(record.begin(), record.end()));
 }
@@ -122,7 +123,9 @@ JobFile Job::save_result(ByteView result) {
   const std::string id = content_id(result);
   results_[id].clear();
   for (const PlannedRun::Point& point : planned_.points)
-    results_[id].push_back(results.tallies.points.at(point.strong_id).tally);
+    results_[id].push_back(results.tallies.points.contains(point.strong_id)
+                               ? results.tallies.points.at(point.strong_id).tally
+                               : Tally{});
   // The lead would take a violation that was thrown here for a failure to save.
   cluster_.world.after({}, [this, id, is_interrupted = results.report.at("interrupted").get<bool>()] {
     check_counts(results_.at(id), is_interrupted);

@@ -48,6 +48,7 @@ class Job {
 
   std::set<NodeId> lacks_plan;
   std::set<NodeId> fails_to_load;
+  std::optional<uint32_t> bad_device;  ///< No node can load it.
   /// The first's generator and host can't connect to the second node, though its client can.
   std::set<std::pair<NodeId, NodeId>> closed_ports;
   /// It fails, which is otherwise a violation.
@@ -64,6 +65,8 @@ class Job {
   /// It checks each, whether or not the run comes to end with it.
   JobFile save_result(ByteView result);
   std::map<NodeId, uint64_t> points_told;  ///< To each node, by any lead.
+  std::map<NodeId, std::set<uint32_t>>
+      loaded;  ///< The devices of each node's last generator. Each point has its own.
   std::map<NodeId, uint64_t> shots_heard;  ///< By each node's share, from anyone.
 
  private:

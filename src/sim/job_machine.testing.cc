@@ -50,6 +50,7 @@ class JobSeat::Host final : public HostMachine {
     if (std::exchange(seat_.is_wanted_, is_wanted) != is_wanted) seat_.timer_->set(now());
   }
   void on_pulse() override {}
+  void want_pieces(const WantedPieces&) override {}
 
   void put(const Caller&, const PutJobPiece&) override {
     throw Error("the simulated job keeps its own files");
@@ -125,9 +126,7 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
     if (job_.lacks_plan.contains(server_.id())) throw Unavailable("this node lacks the plan");
     return job_.plan();
   }
-  std::shared_ptr<LoadedDevices> load(std::shared_ptr<const PlannedRun>, const JobRun&) override {
-    process->block_for(cluster_.world.between(1ms, 100ms));
-    if (job_.fails_to_load.contains(server_.id())) throw Error("out of memory");
+  std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun>, const JobRun&) override {
     return std::make_shared<Devices>(*this);
   }
   std::unique_ptr<Files> open_models() override { return server_.open(&DiskImage::models, *process); }
@@ -162,16 +161,30 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
  private:
   class Devices final : public LoadedDevices {
    public:
-    explicit Devices(Machine& machine) : machine_(machine) {}
+    explicit Devices(Machine& machine) : machine_(machine) { loaded_.clear(); }
 
-    const Model& model(uint32_t) const override { return machine_.job_.model(); }
+    void load(const std::set<uint32_t>& devices) override {
+      machine_.process->block_for(machine_.cluster_.world.between(1ms, 100ms));
+      if (machine_.job_.fails_to_load.contains(machine_.server_.id())) throw Error("out of memory");
+      if (std::ranges::count(devices, machine_.job_.bad_device.value_or(UINT32_MAX)) != 0)
+        throw Error("it is malformed");
+      loaded_.insert(devices.begin(), devices.end());
+    }
+    const Model& model(uint32_t device) const override {
+      SG_CHECK(loaded_.contains(device));
+      return machine_.job_.model();
+    }
     std::shared_ptr<Share> make_share() override {
       return std::make_shared<SimulatedShare>(machine_.job_, machine_.cluster_, *machine_.core_);
     }
-    void count(const RangeLease& lease) override { machine_.count(lease); }
+    void count(const RangeLease& lease) override {
+      SG_CHECK(loaded_.contains(lease.point));
+      machine_.count(lease);
+    }
 
    private:
     Machine& machine_;
+    std::set<uint32_t>& loaded_ = machine_.job_.loaded[machine_.server_.id()];
   };
 
   /// Only the generator's own links come this way, and not its client's.

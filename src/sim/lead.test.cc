@@ -124,6 +124,65 @@ TEST(SimulatedLead, FailsARunOnlyIfAMajorityCannotLoadIt) {
   }
 }
 
+TEST(SimulatedLead, HasAMachineLoadOnlyTheDevicesOfItsOwnStreams) {
+  Led led({.nodes = 9, .replicas = 3},
+          {.streams = 1, .clocked_shots = 300, .clocked_points = 6, .unlogged_points = 0});
+  const auto needed = [&] {
+    std::map<NodeId, std::set<uint32_t>> devices;
+    for (const auto& [id, stream] : led.cluster.status().catalog.streams) {
+      for (const NodeId node : stream.replicas) devices[node].insert(stream.job_stream);
+    }
+    return devices;
+  };
+  led.start();
+  for (const NodeId node : led.cluster.nodes()) EXPECT_EQ(led.job.loaded[node], needed()[node]) << node;
+  for (const auto& [node, devices] : led.job.loaded) EXPECT_LT(devices.size(), 6U) << node;
+
+  led.cluster.change(DrainNode{8});
+  led.await(60s, "the devices of the moved streams", [&] {
+    return std::ranges::all_of(needed(), [&](const auto& node) {
+      return node.first != 8 && std::ranges::includes(led.job.loaded.at(node.first), node.second);
+    });
+  });
+  EXPECT_EQ(led.job.record().state, RunState::kRunning);
+  EXPECT_EQ(led.finish(300s), RunState::kDone);
+}
+
+TEST(SimulatedLead, FailsARunWithADeviceThatOnlyOneCellTriesToLoad) {
+  Led led({.nodes = 9, .replicas = 3}, {.streams = 1, .clocked_points = 6, .unlogged_points = 0});
+  led.job.bad_device = 4;
+  led.job.may_fail = true;
+  led.job.submit();
+  EXPECT_EQ(led.finish(90s), RunState::kFailed);
+  EXPECT_THAT(led.job.record().failure, testing::EndsWith("it is malformed"));
+}
+
+/// SEAMGRID_MINUTES=720 makes it a night.
+TEST(SimulatedLead, TakesAJobThroughAFaultEveryMinuteInLevelRoom) {
+  const uint64_t minutes = setting("SEAMGRID_MINUTES", 3);
+  JobOptions options{.streams = 2, .unlogged_points = 0};
+  options.clocked_shots = options.streams * minutes * (1min / options.stream.batch_period) *
+                          options.stream.batch_rounds / Shots::of_model(0).length();
+  Led led({}, options);
+  led.start();
+  std::array<uint64_t, 2> most_bytes{};  // In each half.
+  for (uint64_t minute = 0; minute < minutes; ++minute) {
+    Server& server = led.cluster.server(minute / 3 % 3);
+    if (minute % 3 == 0) server.lose_power();
+    if (minute % 3 == 1) led.cluster.hold(5s, server.pause());
+    if (minute % 3 == 2) led.job.crash_generator(server.id());
+    led.cluster.world.run_for(10s);
+    server.start();
+    led.cluster.world.run_for(50s);
+    uint64_t& most = most_bytes.at(2 * minute / minutes);
+    for (const auto& [id, node] : led.cluster.status().nodes)
+      most = std::max(most, node.reply.value().report.journal_bytes);
+  }
+  EXPECT_EQ(led.finish(), RunState::kDone);
+  EXPECT_LE(most_bytes[1], 2 * most_bytes[0]);
+  fmt::print("the largest journal in each half: {} and {} bytes\n", most_bytes[0], most_bytes[1]);
+}
+
 TEST(SimulatedLead, ThatCannotGatherAStreamsCountsGivesWay) {
   Led led({.nodes = 5, .replicas = 3}, {.streams = 10, .clocked_shots = 1'000'000, .unlogged = kNeverMet});
   led.start();

@@ -38,6 +38,9 @@ std::string metrics_text(const NodeStatus& node) {
           1e-6 * report.longest_turn_us);
   of_node("journal_bytes", "Disk space that the journal takes.", report.journal_bytes);
   of_node("free_disk_bytes", "Space that is left on the node's disk.", node.free_disk_bytes);
+  of_node("disk_bytes_a_day", "What the node would write in a day, at the last minute's rate.",
+          node.disk_bytes_a_day.value_or(0));
+  of_node("slow", "1 if jobs' streams are kept away from this machine.", report.is_slow);
   if (node.certificate_expiry != 0) {
     of_node("certificate_expiry_seconds",
             "When the node's certificate or an authority's expires, in Unix time.", node.certificate_expiry);
@@ -72,6 +75,24 @@ std::string metrics_text(const NodeStatus& node) {
   of_users("user_lag_seconds",
            "The worst recent time from a window being saved to its correction being sent.",
            [](const StreamTotals& totals) { return totals.lag_ms / 1000; });
+
+  const auto of_jobs = [&](std::string_view name, std::string_view help, const auto& value) {
+    text += heading(name, help);
+    for (const auto& [id, job] : node.catalog.jobs) {
+      const JobRun& run = job.current();
+      if (run.state != RunState::kRunning || !node.paces.contains(run.tag)) continue;
+      text += fmt::format("seamgrid_{}{{id=\"{}\",user=\"{}\"}} {}\n", name, label_text(id),
+                          label_text(job.owner), value(run, node.paces.at(run.tag)));
+    }
+  };
+  of_jobs("job_lag_seconds", "A running job's worst recent lag, in the whole cluster.",
+          [](const JobRun&, const RunPace& pace) { return pace.lag_ms / 1000; });
+  of_jobs("job_backlog_rounds", "Its rounds that are due and not yet corrected.",
+          [](const JobRun&, const RunPace& pace) { return pace.backlog; });
+  of_jobs("job_cores", "The cores that it gets.",
+          [](const JobRun&, const RunPace& pace) { return pace.cores; });
+  of_jobs("job_wanted_cores", "The cores that its clocks are expected to take.",
+          [](const JobRun& run, const RunPace&) { return run.cores; });
   return text;
 }
 

@@ -19,8 +19,8 @@ class PageServer {
 
  private:
   HttpReply answer(const HttpRequest& request);
-  /// However many people look, the nodes are asked at most once a second.
-  nlohmann::ordered_json recent_status(bool with_names);
+  /// However many people look, the nodes are asked at most once a second. See `page_key`.
+  nlohmann::ordered_json recent_status(bool with_names, const std::string& key = {});
 
   const ClusterFile cluster_;
   const LocalAccess access_;
@@ -28,7 +28,8 @@ class PageServer {
   const std::function<NodeStatus()> own_status_;
   const std::function<nlohmann::ordered_json()> jobs_;
   std::mutex mutex_;
-  nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as is the next.
+  nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as are the next two.
+  std::map<std::string, std::string> jobs_by_key_;
   Time stale_at_;
   std::optional<HttpServer> server_;  ///< Unset if its port is taken, which is no reason to lose a replica.
 };

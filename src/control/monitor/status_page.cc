@@ -33,7 +33,7 @@ svg { width: 32rem; max-width: 100%; fill: currentColor; font-size: 12px }
 </style>
 )";
 
-enum class Style : uint8_t { kText, kState, kFlag, kCount, kBytes, kTenths };
+enum class Style : uint8_t { kText, kState, kFlag, kCount, kBytes, kGigabytes, kTenths };
 
 struct Column {
   const char* key;
@@ -63,6 +63,8 @@ std::string cell_html(const Json& value, Style style) {
       return count_html(value);
     case Style::kBytes:
       return fmt::format("{:.1f}&nbsp;MiB", value.get<double>() / (1 << 20));
+    case Style::kGigabytes:
+      return count_html(value.get<uint64_t>() / 1'000'000'000) + "&nbsp;GB";
     case Style::kTenths:
       return fmt::format("{:.1f}", value.get<double>());
   }
@@ -117,7 +119,9 @@ std::string machines_html(std::string_view title, const Json& nodes) {
                               {"address", "Address", Style::kText},
                               {"version", "Version", Style::kText},
                               {"safe_to_stop", "Safe to stop", Style::kFlag},
+                              {"slow", "Slow", Style::kFlag},
                               {"journal_bytes", "Journal", Style::kBytes},
+                              {"disk_bytes_a_day", "Writes a day", Style::kGigabytes},
                               {"rounds_decoded", "Decoded", Style::kCount},
                               {"refusals", "Refusals", Style::kCount},
                               {"problem", "Problem", Style::kText}};
@@ -149,13 +153,17 @@ std::string streams_html(const Json& all) {
 
 std::string jobs_html(const Json& jobs) {
   if (jobs.empty()) return {};
-  std::string html = table_html("Jobs", jobs,
+  std::string html = table_html("Jobs", job_rows(jobs),
                                 {{"id", "Job", Style::kText},
                                  {"user", "User", Style::kText},
                                  {"name", "Name", Style::kText},
                                  {"state", "State", Style::kText},
                                  {"seconds", "Seconds", Style::kCount},
                                  {"seconds_left", "Seconds left", Style::kCount},
+                                 {"backlog", "Backlog", Style::kCount},
+                                 {"lag_ms", "Worst lag, ms", Style::kTenths},
+                                 {"cores_wanted", "Cores wanted", Style::kTenths},
+                                 {"cores_used", "Cores used", Style::kTenths},
                                  {"shots", "Shots", Style::kCount},
                                  {"errors", "Errors", Style::kCount}});
   for (const Json& job : jobs) html += error_rate_chart(job);

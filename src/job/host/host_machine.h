@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "control/control_messages.h"
+#include "job/job_catalog.h"
 #include "job/progress_news.h"
 #include "runtime/threads.h"
 
@@ -26,6 +27,7 @@ class HostMachine {
   // See `JobStore`.
   virtual void put(const Caller& caller, const PutJobPiece& put) = 0;
   virtual std::optional<Blob> piece(RunTag run, const std::string& id) const = 0;
+  virtual void want_pieces(const WantedPieces& wanted) = 0;
   virtual void add_to(NodeStatus& status) = 0;
   virtual std::set<RunTag> hopeless_runs() const = 0;
   virtual void add_progress(RunTag run, const ProgressNews& news) = 0;

@@ -65,7 +65,7 @@ void JobHost::check_may_see(const Caller& caller, RunTag run) const {
 
 JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   JobSurvey found;
-  if (wanted.streams) found.streams = sightings(wanted.run, *wanted.streams);
+  if (wanted.streams) found.streams = sightings(wanted);
   // Whoever wants the streams asks every node.
   if (wanted.progress)
     found.progress =
@@ -73,18 +73,20 @@ JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   return found;
 }
 
-std::vector<StreamSighting> JobHost::sightings(RunTag run, StreamSighting::Detail detail) const {
+std::vector<StreamSighting> JobHost::sightings(const SurveyJobs& wanted) const {
+  const RunTag run = wanted.run;
   using Ms = std::chrono::milliseconds;
   std::vector<StreamSighting> found;
   std::unique_lock lock(mutex_);
   if (!whole_at_) throw Unavailable("it is starting");
   for (auto at = replicas_.lower_bound({run, 0});
        at != replicas_.end() && (run == 0 || at->first.first == run); ++at) {
+    if (wanted.indices && !std::ranges::binary_search(*wanted.indices, at->first.second)) continue;
     const Duration unused = std::clamp<Duration>(*whole_at_ - at->second.used_at, {}, std::chrono::hours(24));
     found.emplace_back(at->second.sighting).unused_ms = static_cast<uint32_t>(unused / Ms(1));
   }
   lock.unlock();
-  for (StreamSighting& stream : found) stream.cursor = read_job_cursor(stream.cursor.rest, detail);
+  for (StreamSighting& stream : found) stream.cursor = read_job_cursor(stream.cursor.rest, *wanted.streams);
   return found;
 }
 
@@ -132,6 +134,8 @@ void JobHost::on_replicas(std::vector<JobReplica> changed, bool is_whole) {
 void JobHost::add_to(NodeStatus& status) {
   machine_->add_to(status);
   status.report.is_slow = is_slow_;
+  if (!lead_.get()) return;  // What it was last told may be of any age.
+  for (const auto& [run, progress] : machine_->progress()) status.paces[run] = progress.pace;
 }
 
 void JobHost::on_link(SendToGenerator send) {
@@ -154,6 +158,7 @@ void JobHost::on_mail(Blob mail) {
 
 void JobHost::handle(const GeneratorPulse& pulse) {
   machine_->on_pulse();
+  machine_->want_pieces(pulse.wanted);
   lead_.set(pulse.lead);
   is_slow_ = pulse.is_slow;
 }
@@ -214,15 +219,19 @@ void JobHost::tell(Link& link) {
   HostNews news{.made_at_ns = machine_->now().time_since_epoch().count(),
                 .following = control_.follows_catalog(),
                 .hopeless = {hopeless.begin(), hopeless.end()},
-                .unread_room = std::min(cluster_.limits.node.unread_bytes, unread_share(machine_->room()))};
+                .unread_room = std::min(cluster_.limits.node.unread_bytes, unread_share(machine_->room())),
+                .is_first = !link.revision};
   catalog_.read([&](const IndexedCatalog& catalog) {
     news.revision = catalog->revision;
     if (std::exchange(link.revision, news.revision) != news.revision)
       news.catalog = job_catalog_of(catalog, cluster_, self_);
   });
   if (news.catalog) {
+    news.streams = StreamChanges::between(link.streams, news.catalog->streams);
+    link.streams = std::exchange(news.catalog->streams, {});
     const Bytes before = std::exchange(link.catalog, pack(*news.catalog));
-    if (before == link.catalog) news.catalog.reset();
+    if (before == link.catalog && news.streams.dropped.empty() && news.streams.added.empty())
+      news.catalog.reset();
   }
   send(std::move(news));
 }

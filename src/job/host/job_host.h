@@ -29,12 +29,13 @@ class JobHost final : public JobService {
     SendToGenerator send;
     // The stepper's.
     std::optional<uint64_t> revision;  ///< Of the last `HostNews`.
-    Bytes catalog;                     ///< The last that was sent.
+    Bytes catalog;                     ///< The last that was sent, without the next.
+    std::vector<StreamRecord> streams;
   };
 
   void check_may_see(const Caller& caller, RunTag run) const;
   JobSurvey survey(const SurveyJobs& wanted);
-  std::vector<StreamSighting> sightings(RunTag run, StreamSighting::Detail detail) const;
+  std::vector<StreamSighting> sightings(const SurveyJobs& wanted) const;
   /// Of that run, or with 0 of all. The points that the node isn't told of come from the lead's, if it
   /// answers.
   JobsProgress whole_progress(RunTag run);

@@ -7,7 +7,7 @@
 namespace seamgrid {
 
 /// See `JobService::jobs_json`.
-nlohmann::ordered_json jobs_page(std::vector<JobRecord> jobs, const JobsProgress& progress,
+nlohmann::ordered_json jobs_page(const std::vector<JobRecord>& jobs, const JobsProgress& progress,
                                  const ReadJobFile& read);
 
 }  // namespace seamgrid

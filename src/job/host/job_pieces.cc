@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kReviewEvery = 10s;
 constexpr Duration kRetryAfter = 1s;
 constexpr size_t kFetchesAtOnce = 4;
-/// A new piece is on a majority, so a node that is about to fetch it needn't be waited for.
+/// A new piece is on most of its keepers, so a node that is about to fetch it needn't be waited for.
 constexpr Duration kGrace = 10s;
 constexpr double kScrubbedBytesPerSecond = 1 << 20;
 constexpr size_t kLeastScrubbedBytes = 16 << 10;
@@ -34,7 +34,8 @@ void for_each_piece(const JobRecords& jobs, const auto& visit) {
 }  // namespace
 
 void JobPieces::step(const Catalog& catalog, bool has_changed, bool is_current) {
-  if (has_changed || Clock::now() >= next_review_) {
+  const WantedPieces before = std::exchange(reviewed_, wanted_.get());
+  if (has_changed || reviewed_ != before || Clock::now() >= next_review_) {
     review(catalog, is_current);
     const Duration rest = missing_.empty() ? kReviewEvery : fetch(catalog.members) ? 0s : kRetryAfter;
     next_review_ = Clock::now() + (is_current ? rest : std::min(rest, kRetryAfter));
@@ -42,17 +43,29 @@ void JobPieces::step(const Catalog& catalog, bool has_changed, bool is_current) 
   scrub();
 }
 
+bool JobPieces::keeps(const std::map<NodeId, Member>& members, const std::string& device_piece) const {
+  return members.size() <= device_keepers_ ||
+         std::ranges::count(keepers_first(members, device_piece) | std::views::take(device_keepers_),
+                            self_) != 0;
+}
+
 void JobPieces::review(const Catalog& catalog, bool is_current) {
   std::set<Piece> held;
   std::map<Piece, Missing> missing;
+  std::set<Piece> needless;
   std::set<RunTag> hopeless;
   const auto note = [&](const JobRecord& job, const JobRun& run, const JobFile& file, const std::string& id) {
     const Piece piece{run.tag, id};
     if (files_.has(run.tag, id)) return void(held.insert(piece));
+    const bool is_device = &file == &run.devices;
+    const bool is_wanted =
+        reviewed_.contains(run.tag) &&
+        std::ranges::binary_search(reviewed_.at(run.tag), static_cast<uint64_t>(&id - file.pieces.data()));
+    if (is_device && !is_wanted && !keeps(catalog.members, id)) return void(needless.insert(piece));
     const bool is_new = was_whole_ && !held_.contains(piece);
     Missing& entry = missing[piece] =
         missing_.contains(piece) ? missing_.at(piece) : Missing{is_new ? Clock::now() + kGrace : Time()};
-    entry.urgency = &file != &run.devices ? 0 : run.is_active() ? 1 : 2;
+    entry.urgency = !is_device ? 0 : is_wanted ? 1 : 2;
     const auto lacks = [&](NodeId node) { return entry.lacking.contains(node); };
     if (!std::ranges::all_of(catalog.members | std::views::keys, lacks)) return;
     entry.urgency = 3;
@@ -66,6 +79,7 @@ void JobPieces::review(const Catalog& catalog, bool is_current) {
   const std::lock_guard lock(mutex_);
   held_ = std::move(held);
   missing_ = std::move(missing);
+  needless_ = std::move(needless);
   hopeless_ = std::move(hopeless);
   was_whole_ |= is_current && missing_.empty();
   if (missing_.empty()) failure_.clear();
@@ -138,7 +152,7 @@ JobPieces::Lack JobPieces::lack(const Catalog& catalog) const {
     if (held_.contains(piece)) return;
     if (&file == &run.result && !files_.has(run.tag, id)) lack.results.insert(run.tag);
     const auto found = missing_.find(piece);
-    if (found == missing_.end()) return void(lack.awaited += was_whole_ ? 0 : 1);
+    if (found == missing_.end()) return void(lack.awaited += was_whole_ || needless_.contains(piece) ? 0 : 1);
     // If it waited for a piece that only a dead machine has, that machine could never be replaced.
     const Missing& missing = found->second;
     const auto is_no_help = [&](NodeId node) {

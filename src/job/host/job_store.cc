@@ -52,7 +52,7 @@ JobStore::JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir
       files_(data_dir),
       catalog_(catalog),
       follows_catalog_(std::move(follows_catalog)),
-      pieces_(self, files_, peers, std::move(down)),
+      pieces_(self, device_keepers(cluster), files_, peers, std::move(down)),
       memory_(read_memory(files_)),
       progress_(read_progress(files_)),
       loop_(threads.repeat([this] { return step(); })) {}

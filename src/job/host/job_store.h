@@ -23,7 +23,10 @@ class JobStore {
   void put(const Caller& caller, const PutJobPiece& put);
   /// Adds what the node lacks of the jobs in the status's catalog, and what it has besides.
   void add_to(NodeStatus& status);
-  /// See `JobPieces`.
+  /// See `JobPieces`, for the next too.
+  void want(const WantedPieces& wanted) {
+    if (pieces_.want(wanted)) loop_->wake();
+  }
   std::set<RunTag> hopeless_runs() const { return pieces_.hopeless_runs(); }
 
   /// It is on the disk a moment later.

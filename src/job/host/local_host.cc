@@ -37,6 +37,7 @@ class LocalHostMachine final : public HostMachine {
   std::optional<Blob> piece(RunTag run, const std::string& id) const override {
     return store_.files().load(run, id);
   }
+  void want_pieces(const WantedPieces& wanted) override { store_.want(wanted); }
   void add_to(NodeStatus& status) override {
     store_.add_to(status);
     if (const std::string problem = keeper_.problem(); !problem.empty() && status.report.jobs_problem.empty())

@@ -10,6 +10,20 @@
 #include "job/host/policy.h"
 
 namespace seamgrid {
+namespace {
+
+constexpr const char* kLog = "generator.log";
+
+/// The generator keeps appending to the same file. On a full disk, the old lines are lost.
+void bound_log(const Path& log) {
+  namespace fs = std::filesystem;
+  std::error_code failure;
+  if (fs::file_size(log, failure) <= HostPolicy::kMostLogBytes || failure) return;
+  fs::copy_file(log, Path(log) += ".old", fs::copy_options::overwrite_existing, failure);
+  fs::resize_file(log, 0, failure);
+}
+
+}  // namespace
 
 GeneratorKeeper::GeneratorKeeper(Threads& threads, Path directory, std::function<GeneratorSetup()> setup)
     : directory_(std::move(directory)),
@@ -57,6 +71,7 @@ Duration GeneratorKeeper::step() try {
   const bool is_hung = generator_ != 0 && ++silent_steps_ > HostPolicy::kHungAfterSteps;
   if (is_hung) spdlog::warn("the generator is silent, and will be started again");
   if (ended || is_hung) no_lead_until_ = now + HostPolicy::kNoLeadAfterEnd;
+  if (is_wanted) bound_log(directory_ / kLog);
   if (!is_wanted || is_hung) stop();
   if (is_wanted && generator_ == 0 && now >= next_start_) start();
   return HostPolicy::kKeeperStep;
@@ -76,7 +91,7 @@ void GeneratorKeeper::start() {
   silent_steps_ = 0;
   generator_ = spawn({.program = "/proc/self/exe",
                       .arguments = {"generator", directory_ / "generator.setup"},
-                      .log = directory_ / "generator.log"});
+                      .log = directory_ / kLog});
 }
 
 void GeneratorKeeper::stop() {

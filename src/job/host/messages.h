@@ -27,11 +27,14 @@ struct GeneratorSetup {
 struct HostNews {
   int64_t made_at_ns = 0;  ///< By the machine's monotonic clock.
   uint64_t revision = 0;
-  std::optional<JobCatalog> catalog;  ///< In a link's first, and whenever it has changed.
+  std::optional<JobCatalog> catalog;  ///< In a link's first, and whenever it has changed. It has no streams.
   bool following = false;             ///< The node hears etcd.
   std::vector<RunTag> hopeless;       ///< The runs that need a file which no node has.
   uint64_t unread_room = 0;           ///< The unread bytes that the node's limit and its disk allow.
-  SG_FIELDS(made_at_ns, revision, catalog, following, hopeless, unread_room)
+  /// Since the link's last news. They cross the node's loop, which has no time for all at every change.
+  StreamChanges streams;
+  bool is_first = false;  ///< Of its link.
+  SG_FIELDS(made_at_ns, revision, catalog, following, hopeless, unread_room, streams, is_first)
 };
 
 /// To the host, what a lead has told, to be saved. To the generator, before a link's first `HostNews`, all
@@ -46,7 +49,8 @@ struct SavedProgress {
 struct GeneratorPulse {
   std::optional<NodeId> lead;  ///< The one that holds it.
   bool is_slow = false;        ///< See `NodeReport`.
-  SG_FIELDS(lead, is_slow)
+  WantedPieces wanted;
+  SG_FIELDS(lead, is_slow, wanted)
 };
 
 /// From a lead. It is answered with `ChangeEnd`, unless the link is lost.

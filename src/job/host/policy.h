@@ -29,6 +29,8 @@ struct HostPolicy {
   static constexpr Backoff kRestAfterEnding{Ms(2000), Ms(8000)};
   static constexpr Duration kRunsWellAfter = Ms(10'000);
   static constexpr uint32_t kFailedStartsToTell = 3;
+  /// A longer log replaces generator.log.old. One fault may add a line for each stream.
+  static constexpr uint64_t kMostLogBytes = uint64_t{8} << 20;
   /// From a node's start, for a lead that there is to reach its generator.
   static constexpr Duration kNoLeadAfterStart = Ms(1500);
   /// From a generator's end, for another to take the lead.

@@ -24,7 +24,9 @@ void Lead::step(const GeneratorState& state) {
   for (auto& [tag, run] : runs_) {
     if (state.starts.contains(tag))
       run.note_time(now - state.starts.at(tag), has_majority && !roster_.ready_for(tag).empty());
-    if (counts) run.count();
+    if (!counts) continue;
+    run.count();
+    run.note_pace(roster_.pace_of(tag), roster_.share_of_decoding(tag));
   }
   const bool is_opening = std::ranges::any_of(
       catalog_->jobs, [](const auto& job) { return job.second.current().state == RunState::kOpening; });

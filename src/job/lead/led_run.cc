@@ -7,16 +7,19 @@
 namespace seamgrid {
 namespace {
 
-double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const Tally& tally,
-                    double elapsed) {
+/// Its streams have been corrected up to `reached`, and go on at that share of their clocks.
+double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const Tally& tally, double elapsed,
+                    double reached) {
   static const ShotSource kNoShots{.key = NoiseKey("")};
   PrefixCount count(kNoShots, point.stop_rules, point.earlier, 0);
   count.add_counted(tally);
   if (count.is_done()) return 0;
   const double by_rules =
       tally.shots == 0 ? INFINITY : count.shots_left() / static_cast<double>(tally.shots) * elapsed;
-  const double by_clock =
-      std::min(run.plan.seconds.value_or(INFINITY), point.stop_s.value_or(INFINITY)) - elapsed;
+  const double end = std::min(run.plan.seconds.value_or(INFINITY), point.stop_s.value_or(INFINITY));
+  const double by_clock = reached >= elapsed ? end - elapsed
+                          : reached > 0      ? (end - reached) * elapsed / reached
+                                             : INFINITY;
   return std::max(0.0, std::min(by_rules, by_clock));
 }
 
@@ -68,8 +71,30 @@ void LedRun::add_cpu_seconds(double of_servers, double of_generators) {
   counts_.progress.generator_cpu_seconds += of_generators;
 }
 
+std::map<uint32_t, double> LedRun::reach_of_late_points() const {
+  std::map<uint32_t, double> reach;
+  const Time now = Time() + from_seconds(seconds_.value_or(0));
+  for (const auto& [index, stream] : counts_.streams) {
+    if (stream.cursor.done || index >= planned_->streams.size()) continue;
+    const StreamPlan& plan = planned_->streams[index].plan;
+    const std::vector<StreamSizes>& sizes = planned_->plan.sizes;
+    const std::optional<RoundClock> clock = plan.clock(Time());
+    const Round due = clock ? clock->due_by(now - LeadPolicy::kCursorsAge) : 0;
+    if (due <= stream.round ||
+        due - stream.round <= (sizes.empty() ? 0 : sizes[planned_->entry_of[index]].window_rounds))
+      continue;
+    const double seconds = stream.round == 0 ? 0 : to_seconds(clock->due(stream.round - 1) - Time());
+    double& least = reach.try_emplace(planned_->places[index].point, seconds).first->second;
+    least = std::min(least, seconds);
+  }
+  return reach;
+}
+
 void LedRun::count() {
   ++countings_;
+  const double elapsed = seconds_.value_or(0);
+  const std::map<uint32_t, double> reach = reach_of_late_points();
+  ranges_cpu_seconds_ = 0;
   std::vector<PointProgress>& points = counts_.progress.points;
   SG_CHECK(points.size() == told_.size());
   const std::vector<Tally> logged = counts_.logged_tallies(*planned_);
@@ -77,17 +102,34 @@ void LedRun::count() {
     const PlannedRun::Point& point = planned_->points[i];
     if (point.shots) {
       const RangeCount count = unlogged_.at(i)->count();
+      ranges_cpu_seconds_ += count.effort.cpu_seconds;
       points[i] = {count.tally.shots, count.tally.errors,
-                   seconds_left(*planned_, point, count.tally, led_seconds()), Blob(pack(count))};
+                   seconds_left(*planned_, point, count.tally, led_seconds(), led_seconds()),
+                   Blob(pack(count))};
     } else {
-      points[i] = {logged[i].shots,
-                   logged[i].errors,
-                   seconds_left(*planned_, point, logged[i], seconds_.value_or(0)),
-                   {},
-                   Blob(pack(logged[i]))};
+      points[i] = {
+          logged[i].shots,
+          logged[i].errors,
+          seconds_left(*planned_, point, logged[i], elapsed, reach.contains(i) ? reach.at(i) : elapsed),
+          {},
+          Blob(pack(logged[i]))};
     }
     note_change(i);
   }
+}
+
+void LedRun::note_pace(RunPace pace, double share_of_decoding) {
+  JobProgress& progress = counts_.progress;
+  if (seconds_.value_or(0) == 0) return;
+  readings_.push_back(
+      {*seconds_, progress.server_cpu_seconds + progress.generator_cpu_seconds, ranges_cpu_seconds_});
+  if (readings_.size() > LeadPolicy::kCountsForCores + 1) readings_.pop_front();
+  const auto& [first, last] = std::tie(readings_.front(), readings_.back());
+  const double used =
+      share_of_decoding * (last.of_cluster - first.of_cluster) + last.of_ranges - first.of_ranges;
+  pace.cores = last.seconds > first.seconds ? used / (last.seconds - first.seconds) : progress.pace.cores;
+  pace.seconds_left = progress.total().seconds_left;
+  progress.pace = std::move(pace);
 }
 
 void LedRun::note_change(uint32_t index) {

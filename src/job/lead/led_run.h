@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "job/job_report.h"
 #include "job/lead/messages.h"
 #include "job/lead/range_dealer.h"
@@ -21,6 +23,8 @@ class LedRun {
   void add_cpu_seconds(double of_servers, double of_generators);
   /// Sums the points afresh.
   void count();
+  /// Call it after a count, with what `Roster` gives.
+  void note_pace(RunPace pace, double share_of_decoding);
 
   const std::shared_ptr<const PlannedRun>& planned() const { return planned_; }
   const RunCounts& counts() const { return counts_; }
@@ -44,6 +48,14 @@ class LedRun {
     Blob unlogged;
   };
 
+  struct CpuReading {
+    double seconds = 0;  ///< Of the run.
+    double of_cluster = 0;
+    double of_ranges = 0;
+  };
+
+  /// By point: how far into the run its slowest stream has been corrected, if that is behind its clock.
+  std::map<uint32_t, double> reach_of_late_points() const;
   bool is_out_of_time(Duration by = {}) const;
   void note_change(uint32_t point);
 
@@ -53,6 +65,8 @@ class LedRun {
   RunCounts counts_;  ///< Invariant: it has an entry for each of the plan's points, as has `told_`.
   std::vector<Told> told_;
   uint64_t countings_ = 0;
+  double ranges_cpu_seconds_ = 0;  ///< As of the last count.
+  std::deque<CpuReading> readings_;
   std::optional<double> seconds_;
   std::optional<double> noted_seconds_;  ///< What that was at the last step, if shots could be dealt then.
   double older_led_seconds_ = 0;         ///< At most, by what a program saved that doesn't keep them.

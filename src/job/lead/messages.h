@@ -2,6 +2,7 @@
 
 // The mail between a lead and the generators. Variants and structs may only grow at their ends.
 
+#include "job/job_plan.h"
 #include "job/progress_news.h"
 #include "job/range_lease.h"
 #include "protocol/job_news.h"
@@ -11,17 +12,10 @@ namespace seamgrid {
 /// The one failure to load a run that no other machine can make up for.
 constexpr const char* kFilesAreLost = "no node has its files any more";
 
-/// What a stream of one of a run's devices takes. See `StreamRecord`.
-struct StreamSizes {
-  uint64_t reserved_bytes = 0;
-  uint64_t model_bytes = 0;
-  SG_FIELDS(reserved_bytes, model_bytes)
-};
-
-/// What a generator has worked out from a run's models.
+/// By a run's plan, or if that doesn't say, by its models.
 struct RunNeeds {
   RunRoom room;
-  std::vector<StreamSizes> sizes;  ///< By device.
+  std::vector<StreamSizes> sizes;  ///< By entry.
   SG_FIELDS(room, sizes)
 };
 
@@ -34,12 +28,15 @@ struct StreamFailure {
 
 /// What a generator says of one active run.
 struct RunReport {
-  bool is_ready = false;  ///< Its devices are loaded.
+  bool is_ready = false;  ///< It knows the run's needs, and can count its unlogged points.
   uint32_t open_streams = 0;
-  std::string failure;                                ///< Why it couldn't load them, when it last tried.
-  std::optional<RunNeeds> needs;                      ///< Only if the visit `wants_needs`.
+  std::string failure;            ///< Why it couldn't load its devices, when it last tried.
+  std::optional<RunNeeds> needs;  ///< Only if the visit `wants_needs`.
   std::map<uint32_t, StreamFailure> stream_failures;  ///< By index.
-  SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures)
+  bool is_loading = false;                            ///< It lacks the device of one of its node's streams.
+  Round backlog = 0;                                  ///< See `RunPace`, for the next too.
+  double lag_ms = 0;
+  SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures, is_loading, backlog, lag_ms)
 };
 
 /// What a generator says of itself and its node.
@@ -49,7 +46,8 @@ struct GeneratorReport {
   NodeLoad load;
   uint64_t unread_room = 0;  ///< See `HostNews`.
   double cpu_seconds = 0;    ///< Without its ranges'.
-  SG_FIELDS(runs, load, unread_room, cpu_seconds)
+  bool is_slow = false;      ///< See `NodeReport`.
+  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow)
 };
 
 /// From a lead, which has one under way to each generator at most. It is answered with `VisitReply`.

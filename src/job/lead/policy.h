@@ -28,6 +28,10 @@ struct LeadPolicy {
   static constexpr size_t kKeepers = 7;
   /// A point that has counted nothing new is told again once its time left has changed by this share.
   static constexpr double kChangeOfTimeLeft = 0.02;
+  /// A stream is behind if the cursor that the lead has is older than this, beyond its window.
+  static constexpr Duration kCursorsAge = Ms(2500);
+  /// A run's cores are a mean over so many counts.
+  static constexpr size_t kCountsForCores = 4;
 
   /// Runs that it changes at once. Ending one takes a thread.
   static constexpr size_t kRunsAtOnce = 8;

@@ -48,6 +48,30 @@ double Roster::cores() const {
   return cores;
 }
 
+RunPace Roster::pace_of(RunTag run) const {
+  RunPace pace;
+  for (const RunReport* report : ready_for(run)) {
+    pace.lag_ms = std::max(pace.lag_ms, report->lag_ms);
+    pace.backlog += report->backlog;
+  }
+  for (const auto& [id, node] : present_) {
+    if (node.report.is_slow) pace.slow_nodes.push_back(id);
+  }
+  return pace;
+}
+
+double Roster::share_of_decoding(RunTag run) const {
+  double own = 0;
+  double all = 0;
+  for (const auto& [id, node] : present_) {
+    for (const auto& [tag, cores] : node.report.load.runs) {
+      all += cores;
+      own += tag == run ? cores : 0;
+    }
+  }
+  return all > 0 ? own / all : 0;
+}
+
 uint64_t Roster::unread_room() const {
   std::vector<uint64_t> rooms;
   rooms.reserve(present_.size());
@@ -86,7 +110,9 @@ std::optional<std::string> Roster::failure_of_majority(RunTag run) const {
 
 std::map<uint32_t, std::string> Roster::hopeless_streams(RunTag run) const {
   std::map<uint32_t, std::string> hopeless;
-  for (const RunReport* report : ready_for(run)) {
+  for (const NodeId node : present_ | std::views::keys) {
+    const RunReport* const report = find(node, run);
+    if (report == nullptr) continue;
     for (const auto& [index, failure] : report->stream_failures) {
       size_t here = 0;
       size_t failing = 0;

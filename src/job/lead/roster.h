@@ -29,6 +29,10 @@ class Roster {
   std::vector<const RunReport*> ready_for(RunTag run) const;
 
   double cores() const;
+  /// Without its cores and its time left.
+  RunPace pace_of(RunTag run) const;
+  /// Of all that the units do.
+  double share_of_decoding(RunTag run) const;
   /// The median. Only if any is present.
   uint64_t unread_room() const;
   /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.

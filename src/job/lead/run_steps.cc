@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "job/lead/policy.h"
 #include "job/lead/run_end.h"
@@ -75,14 +76,20 @@ void RunSteps::open(const JobRecord& job, const PlannedRun& planned, const JobCa
 }
 
 void RunSteps::create_streams(const PlannedRun& planned, const RunNeeds& needs) {
+  const auto sizes_of = [&](uint32_t stream) { return needs.sizes.at(planned.entry_of.at(stream)); };
+  // Nodes load a model once they have a stream of it, so the largest load while the others are created.
+  std::vector<uint32_t> order(planned.streams.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](uint32_t stream) { return sizes_of(stream).model_bytes; });
   std::deque<CatalogChange> changes;
   for (uint32_t first = 0; first < planned.streams.size(); first += LeadPolicy::kStreamsPerChange) {
     CreateRunStreams creation{.run = planned.tag, .room = needs.room};
     const size_t end = std::min<size_t>(first + LeadPolicy::kStreamsPerChange, planned.streams.size());
     for (uint32_t i = first; i < end; ++i) {
-      StreamRecord& wanted = creation.streams.emplace_back(planned.wanted_stream(i));
-      if (const uint32_t device = planned.places.at(i).device; device < needs.sizes.size())
-        std::tie(wanted.reserved_bytes, wanted.model_bytes) = needs.sizes[device].fields();
+      StreamRecord& wanted = creation.streams.emplace_back(planned.wanted_stream(order[i]));
+      wanted.reserved_bytes = sizes_of(order[i]).reserved_bytes;
+      wanted.model_bytes = sizes_of(order[i]).model_bytes;
     }
     changes.emplace_back(JobChange{planned.job_id, std::move(creation)});
   }
@@ -101,7 +108,8 @@ void RunSteps::start_when_open(const PlannedRun& planned, Time now) {
   Watch& watch = watches_.at(planned.tag);
   if (!watch.opened_at || open > watch.most_open)
     std::tie(watch.opened_at, watch.most_open) = std::pair(now, open);
-  if ((!are_all_open || ready.size() < roster_.size()) &&
+  if ((!are_all_open || ready.size() < roster_.size() ||
+       std::ranges::any_of(ready, &RunReport::is_loading)) &&
       now < *watch.opened_at + LeadPolicy::kWaitForStandbys)
     return;
   change(planned.job_id,
