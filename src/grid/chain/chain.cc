@@ -60,13 +60,15 @@ struct Place {
 struct Heading {
   enum Kind : uint32_t { kLeftovers, kStride, kPeeling, kEdges, kReport, kVerdict, kTwinEdges, kTwinStuck };
 
-  uint32_t pass;  ///< From 1.
+  uint16_t pass;  ///< From 1.
+  uint8_t is_sequel;
+  uint8_t has_sequel;
   Kind kind;
   uint32_t stride;
   uint32_t hops;  ///< The longest run of letters that led to this one.
 
   /// The letters across one cut are read in this order.
-  auto turn() const { return std::tuple(pass, kind, stride); }
+  uint64_t turn() const { return (uint64_t{pass} << 8 | kind) << 40 | uint64_t{stride} << 1 | is_sequel; }
 };
 
 /// The letters from one neighbour that have come before their turn. Their memory is used again.
@@ -89,9 +91,9 @@ class Inbox {
     Heading heading;
     Bytes body;
   };
-  const Letter* find(const Heading& now) const {
+  const Letter* find(uint64_t turn) const {
     const auto found =
-        std::ranges::find(letters_, now.turn(), [](const Letter& one) { return one.heading.turn(); });
+        std::ranges::find(letters_, turn, [](const Letter& one) { return one.heading.turn(); });
     return found == letters_.end() ? nullptr : &*found;
   }
 
@@ -168,16 +170,15 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
  private:
   void start(const HalfPass& pass) override {
-    now_ = {.pass = now_.pass + 1, .kind = Heading::kLeftovers};
+    now_ = {.pass = static_cast<uint16_t>(now_.pass + 1), .kind = Heading::kLeftovers};
     part_ = pass.part;
     last_news_ = {};
     counts_.defects_grown += slice_.pair(pass);
     start_exchange(Heading::kLeftovers);
     for (const Side side : kSides) {
-      if (!is_due_[side]) continue;
+      if (!place_.has_cut(side)) continue;
       const uint32_t first = side == kEarlier ? cut_round(side) + 1 : cut_round(side) - Slice::kPairingRounds;
-      slice_.write_leftovers(side, first, first + Slice::kPairingRounds,
-                             start_message(now_.kind, counts_.exchanges));
+      slice_.write_leftovers(side, first, first + Slice::kPairingRounds, start_message(now_.kind));
       send_letter(place_.neighbour(side));
     }
   }
@@ -192,7 +193,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     for (const Side side : kSides) {
       if (const std::optional<ByteView> letter = take_letter(side)) hear(side, MessageReader(*letter));
     }
-    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
+    return has_heard_all();
   }
 
   Progress advance() override {
@@ -205,6 +206,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       if (std::exchange(verdict_, std::nullopt)->is_stuck != 0) return Progress::kStuck;
       slice_.start_peeling();
       start_exchange(Heading::kPeeling);
+      write_letters();
     }
     if (now_.kind == Heading::kEdges) {
       const auto hear = [&](Side side, MessageReader edges) { slice_.hear_edges(side, part_, edges); };
@@ -251,39 +253,48 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     now_.kind = kind;
     now_.stride++;
     if (kind != Heading::kStride) now_.stride = 0;
-    for (const Side side : kSides) is_due_[side] = is_awaited_[side] = place_.has_cut(side);
+    for (const Side side : kSides) awaited_[side] = place_.has_cut(side) ? now_.turn() : kNoTurn;
+  }
+
+  bool has_heard_all() const { return (awaited_[kEarlier] | awaited_[kLater]) == kNoTurn; }
+
+  /// They leave at once, so that all slices hear the bulk of the news at the same time. Only sequels, which
+  /// are short, pass from one to the next.
+  void write_letters() {
+    for (const Side side : kSides) {
+      owes_sequel_[side] = slice_.relays();
+      if (!place_.has_cut(side)) continue;
+      slice_.write(side, start_message(now_.kind, false, slice_.relays()));
+      send_news(side);
+    }
   }
 
   /// Returns whether it is complete.
   bool exchange() {
-    write_letters();
-    for (const Side side : kSides) {
-      const std::optional<ByteView> letter = take_letter(side);
-      if (!letter) continue;
-      if (!letter->empty()) last_news_[side] = now_.stride;
-      slice_.hear(side, MessageReader(*letter));
-      write_letters();
+    for (const Side from : kSides) {
+      while (const std::optional<ByteView> letter = take_letter(from)) {
+        if (!letter->empty()) last_news_[from] = now_.stride;
+        slice_.hear(from, MessageReader(*letter));
+      }
+      const Side to = opposite(from);
+      if (awaited_[from] != kNoTurn || !std::exchange(owes_sequel_[to], false)) continue;
+      slice_.write_sequel(to, start_message(now_.kind, true));
+      send_news(to);
     }
-    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
+    return has_heard_all();
   }
 
-  void write_letters() {
-    for (const Side side : kSides) {
-      if (!is_due_[side] || (slice_.relays() && is_awaited_[opposite(side)])) continue;
-      is_due_[side] = false;
-      Bytes& letter = start_message(now_.kind, slice_.relays() ? counts_.exchanges : hops_before_);
-      slice_.write(side, letter);
-      if (letter.size() != sizeof(Heading)) last_news_[side] = now_.stride;
-      send_letter(place_.neighbour(side));
-    }
+  void send_news(Side to) {
+    if (memory_->outgoing.size() != sizeof(Heading)) last_news_[to] = now_.stride;
+    send_letter(place_.neighbour(to));
   }
 
   std::optional<ByteView> take_letter(Side side) {
-    const Inbox::Letter* letter = is_awaited_[side] ? memory_->inboxes[side].find(now_) : nullptr;
+    const Inbox::Letter* letter =
+        awaited_[side] != kNoTurn ? memory_->inboxes[side].find(awaited_[side]) : nullptr;
     if (letter == nullptr) return std::nullopt;
-    is_awaited_[side] = false;
+    awaited_[side] = letter->heading.has_sequel != 0 ? awaited_[side] + 1 : kNoTurn;
     counts_.exchanges = std::max(counts_.exchanges, letter->heading.hops);
-    if (!is_awaited_[opposite(side)]) hops_before_ = counts_.exchanges;
     return letter->body;
   }
 
@@ -293,12 +304,12 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     const bool is_last = now_.pass == passes_.size();
     const uint32_t begin = cut_round(kEarlier);
     const uint32_t end = cut_round(kLater);
-    if (is_last) is_awaited_[kLater] = is_due_[kEarlier] = false;
+    if (is_last) awaited_[kLater] = kNoTurn;
     for (const Side side : kSides) {
-      if (!is_due_[side]) continue;
+      if (!place_.has_cut(side) || (is_last && side == kEarlier)) continue;
       const RoundRange rounds = side == kEarlier ? RoundRange{begin, begin + place_.halo}
                                                  : RoundRange{end - (is_last ? 1 : place_.halo), end};
-      slice_.write_edges(side, rounds.begin, rounds.end, start_message(Heading::kEdges, counts_.exchanges));
+      slice_.write_edges(side, rounds.begin, rounds.end, start_message(Heading::kEdges));
       send_letter(place_.neighbour(side));
     }
   }
@@ -307,7 +318,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   Progress meet_twin() {
     const uint32_t other = 1 - place_.chain;
     if (!std::exchange(has_told_twin_, true)) {
-      Bytes& letter = start_message(failed() ? Heading::kTwinStuck : Heading::kTwinEdges, counts_.exchanges);
+      Bytes& letter = start_message(failed() ? Heading::kTwinStuck : Heading::kTwinEdges);
       const RoundRange rounds = place_.result(other);
       const uint32_t first = place_.input.begin;
       if (!failed())
@@ -320,9 +331,10 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     return Progress::kFinished;
   }
 
-  Bytes& start_message(Heading::Kind kind, uint32_t hops_before) {
+  Bytes& start_message(Heading::Kind kind, bool is_sequel = false, bool has_sequel = false) {
     memory_->outgoing.clear();
-    put(memory_->outgoing, Heading{now_.pass, kind, now_.stride, hops_before + 1});
+    put(memory_->outgoing,
+        Heading{now_.pass, is_sequel, has_sequel, kind, now_.stride, counts_.exchanges + 1});
     return memory_->outgoing;
   }
 
@@ -332,7 +344,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   }
 
   void send_on_tree(uint32_t to, Heading::Kind kind, const QuietReport& report) {
-    put(start_message(kind, 0), report);
+    put(start_message(kind), report);
     outbox_->send(place_.box_of(to), memory_->outgoing);
     counts_.tree_messages++;
   }
@@ -355,9 +367,9 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   Part part_ = Part::kFirst;
   std::array<uint32_t, 2> last_news_{};
   Heading now_{.kind = Heading::kEdges};  ///< The exchange under way.
-  uint32_t hops_before_ = 0;              ///< The `exchanges` when it began.
-  std::array<bool, 2> is_due_{};
-  std::array<bool, 2> is_awaited_{};
+  static constexpr uint64_t kNoTurn = 0;
+  std::array<uint64_t, 2> awaited_{};  ///< The turn of the next letter that it needs from each side.
+  std::array<bool, 2> owes_sequel_{};
 
   bool has_told_twin_ = false;
   std::optional<Heading::Kind> twin_;  ///< The kind of its letter, once that has come.

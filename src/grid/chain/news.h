@@ -10,6 +10,7 @@
 #include <bit>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "decode/kernel/buffer.h"
 
@@ -154,19 +155,28 @@ inline void NewsWriter::finish() {
   for (const Side side : kSides) news_.links[side].size = next_[side] - news_.links[side].items.data();
 }
 
-/// Works out what one neighbour's links mean to the other, on copies of the few sets that they touch.
+/// Works out what one neighbour's links mean to the other, on copies of the few sets that they touch. It
+/// takes them as they come, so that the last few cost little.
 class Relay {
  public:
-  /// There are `owners` in `sets`, which stay as they are. The news lasts until the next call.
-  std::span<const Link> pass_on(Sets sets, size_t owners, std::span<const Link> heard,
-                                std::span<const Link> own, Side to);
+  void start();
+  /// There are `owners` in `sets`, which must not be joined between `start` and `finish`.
+  void add(Sets sets, size_t owners, std::span<const Link> links, Side to);
+  /// The news lasts until the next `start`.
+  std::span<const Link> finish();
 
  private:
-  kernel::Column parents_;
-  kernel::Column defects_;
-  kernel::Buffer<Border> borders_;
-  List<Link> links_;  ///< Between roots.
-  News news_;
+  /// Of a set. They are numbered from the boundary's on, and the least of a set is its root.
+  struct Copy {
+    uint32_t owner;  ///< The original's root.
+    Name name;
+    uint32_t untold;  ///< Defects. Invariant: 0 unless it is a root.
+  };
+
+  List<Copy> copies_;
+  kernel::Column parents_;         ///< By copy.
+  std::vector<uint32_t> copy_of_;  ///< By owner. Invariant: 0 unless it is among `copies_`.
+  List<Link> news_;
 };
 
 }  // namespace seamgrid::chain

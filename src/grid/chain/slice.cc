@@ -16,6 +16,14 @@ std::span<const uint32_t> within(const kernel::RowList& rows, uint32_t begin, ui
   return {std::ranges::lower_bound(all, begin), std::ranges::lower_bound(all, end)};
 }
 
+template <class Woken>
+void put_news(Bytes& letter, std::span<const Woken> woken, std::span<const Link> links) {
+  if (woken.empty() && links.empty()) return;
+  put(letter, static_cast<uint32_t>(woken.size()));
+  put_all(letter, woken);
+  put_all(letter, links);
+}
+
 }  // namespace
 
 uint32_t Slice::round_start(uint32_t round) const {
@@ -142,12 +150,9 @@ void Slice::grow() {
   kernel::start_stride(*state_);
   first_waking_ = state_->owners.size;
   wakings_.clear();
-  entered_ = merges_.size = absorbed_.size = late_.size = displaced_.size = news_.changed.size = 0;
+  entered_ = merges_.size = absorbed_.size = displaced_.size = news_.changed.size = 0;
   later_claims_.clear();
-  for (const Side side : kSides) {
-    woken_[side].clear();
-    heard_[side].size = news_.links[side].size = 0;
-  }
+  start_exchange();
   if (state_->growing.size == 0) return;
   const size_t rows = state_->awake.size;
   state_->steps->grow(*state_);
@@ -161,20 +166,34 @@ void Slice::grow() {
   merge_own();
 }
 
-void Slice::write(Side to, Bytes& letter) {
-  const std::span<const Link> heard = heard_[opposite(to)].all();
-  const std::span<const Link> relayed =
-      relays() && !heard.empty() ? relay_.pass_on(sets(), state_->owners.size, heard, late_.all(), to)
-                                 : std::span<const Link>();
-  if (woken_[to].empty() && news_.links[to].size == 0 && relayed.empty()) return;
-  put(letter, static_cast<uint32_t>(woken_[to].size()));
-  put_all<Woken>(letter, woken_[to]);
-  put_all<Link>(letter, news_.links[to].all());
-  put_all(letter, relayed);
+void Slice::write(Side to, Bytes& letter) const {
+  put_news(letter, std::span(woken_[to]), news_.links[to].all());
+}
+
+void Slice::write_sequel(Side to, Bytes& letter) {
+  put_news(letter, std::span<const Woken>(), relays_[to].finish());
+}
+
+void Slice::start_exchange() {
+  late_.size = 0;
+  for (const Side side : kSides) {
+    woken_[side].clear();
+    heard_[side].size = relayed_[side] = news_.links[side].size = 0;
+    relays_[side].start();
+  }
 }
 
 void Slice::hear(Side from, MessageReader letter) {
-  if (letter.at_end()) return;
+  const size_t late = late_.size;
+  if (!letter.at_end()) hear_news(from, letter);
+  if (!relays()) return;
+  const Side to = opposite(from);
+  const size_t relayed = std::exchange(relayed_[from], heard_[from].size);
+  relays_[to].add(sets(), state_->owners.size, late_.all().subspan(late), to);
+  relays_[to].add(sets(), state_->owners.size, heard_[from].all().subspan(relayed), to);
+}
+
+void Slice::hear_news(Side from, MessageReader letter) {
   const kernel::Fills& fills = state_->fills;
   const size_t earlier_fills = fills.size;
   hear_wakings(from, letter.view<Woken>(letter.get<uint32_t>()));
@@ -217,6 +236,7 @@ void Slice::count_parities() {
 
 void Slice::start_peeling() {
   is_peeling_ = true;
+  start_exchange();
   // The other clusters lie wholly within this slice.
   const kernel::Fills& fills = state_->fills;
   const uint32_t* const roots = state_->owners.root.data();
@@ -241,11 +261,6 @@ void Slice::start_peeling() {
     writer.join(fills.owner[fill], fills.other_owner[fill]);
   writer.finish();
 
-  for (const Side side : kSides) {
-    woken_[side].clear();
-    heard_[side].size = 0;
-  }
-  late_.size = 0;
   spanning_.clear();
   note_spanning();
 }

@@ -14,8 +14,7 @@ namespace seamgrid::chain {
 /// both cuts, and the edges whose lower end is before the later one. So edge order runs from slice to slice.
 ///
 /// Between strides, a cluster of the window is one cluster in each slice that it enters, with the same
-/// defects. A stride and the peeling each have one *exchange*: `write` and `hear` once for each side with a
-/// cut.
+/// defects. A stride and the peeling each have one *exchange*: `write` and `hear` for each side with a cut.
 class Slice {
  public:
   /// One pairing depends on the defects and weights within this many rounds.
@@ -47,10 +46,13 @@ class Slice {
   void start_peeling();
   void end_peeling();
 
-  /// Whether a cluster joins both cuts. A letter must then wait for the one from the other side.
+  /// Whether a cluster joins both cuts. Each neighbour then gets a *sequel*, with what the other's news means
+  /// to it.
   bool relays() const { return !spanning_.empty(); }
-  /// Appends nothing if there is no news.
-  void write(Side to, Bytes& letter);
+  /// This slice's own news. Both append nothing if there is none.
+  void write(Side to, Bytes& letter) const;
+  /// Once all the other side's letters are heard.
+  void write_sequel(Side to, Bytes& letter);
   void hear(Side from, MessageReader letter);
 
   /// Appends the half-pass's own edges in the slab's rounds `begin` up to `end`, counted from a cut.
@@ -102,6 +104,8 @@ class Slice {
   uint32_t round_start(uint32_t round) const;
   void keep_own(kernel::RowList& rows) const;
   void name_singles();
+  void start_exchange();
+  void hear_news(Side from, MessageReader letter);
   void count_parities();
   uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
   Sets sets() const { return {state_->owners.parent.data(), state_->owners.defects.data(), borders_.data()}; }
@@ -158,7 +162,8 @@ class Slice {
   std::vector<Link> later_claims_;  ///< The later slice's winning claims, which come before all fills.
   /// Members of the clusters in which a neighbour's edge comes before one of `merges_`, and may displace it.
   List<uint32_t> displaced_;
-  Relay relay_;
+  std::array<Relay, 2> relays_;      ///< By the side that they are for.
+  std::array<size_t, 2> relayed_{};  ///< They have so many of `heard_`.
 
   std::vector<uint8_t> is_displaced_;  ///< By root. Invariant: all 0 outside `repair_forest`.
   List<std::array<uint32_t, 2>> scratch_pairs_;
