@@ -55,14 +55,15 @@ void check_room_for_weights(const State& state) {
 }
 
 void weigh_and_enter(State& state, size_t begin) {
-  const size_t size = state.growing.size - begin;
-  uint32_t* const stencils = state.found_stencils.room(size);
-  state.steps->find_stencils(state, *state.part, &state.growing.position[begin], size, stencils);
-  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kGuide);
-  state.steps->weigh(state, state.growing, begin, stencils);
-  check_room_for_weights(state);
-  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kWake);
+  weigh_rows(state, state.growing, begin);
   state.steps->enter(state, begin);
+}
+
+void widen_labels(State& state) {
+  const auto* const bytes = reinterpret_cast<const uint8_t*>(state.labels.room(state.positions()));
+  for (size_t position = state.positions(); position-- != 0;)
+    state.labels[position] = bytes[2 * position] | bytes[2 * position + 1] << 8;
+  state.has_short_labels = false;
 }
 
 /// A hub's other rows grow in step with the one that woke, if that is among `growing` from `begin` on.
@@ -96,10 +97,7 @@ bool is_inner(const State& state, size_t row) {
     if (weights[lane] == kNoEdge) continue;
     const uint32_t other = state.other_name(16 * position + lane) / 16;
     if (state.cells[other] > kMaxWeight) return false;
-    const uint32_t label = state.has_short_labels
-                               ? reinterpret_cast<const uint16_t*>(state.labels.data())[other]
-                               : state.labels[other];
-    if (state.owners.root[label / 16] != root) return false;
+    if (state.owners.root[state.label_at(other) / 16] != root) return false;
   }
   return true;
 }
@@ -196,6 +194,7 @@ uint32_t add_owner(State& state) {
   Owners& owners = state.owners;
   const uint32_t owner = owners.size++;
   if (owner % 64 == 0) {
+    if (state.has_short_labels && 16 * owner > UINT16_MAX) widen_labels(state);
     owners.reserve(owners.size);
     for (uint32_t unused = owner; unused < owner + 64; unused++) {
       owners.root[unused] = owners.parent[unused] = unused;
@@ -205,6 +204,16 @@ uint32_t add_owner(State& state) {
   }
   owners.last_row[owner] = 0;
   return owner;
+}
+
+void weigh_rows(State& state, RowList& rows, size_t begin) {
+  const size_t size = rows.size - begin;
+  uint32_t* const stencils = state.found_stencils.room(size);
+  state.steps->find_stencils(state, *state.part, &rows.position[begin], size, stencils);
+  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kGuide);
+  state.steps->weigh(state, rows, begin, stencils);
+  check_room_for_weights(state);
+  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kWake);
 }
 
 void wake_rows(State& state, size_t begin) {

@@ -156,7 +156,7 @@ struct State {
   uint32_t stride = 0;  ///< Its length.
   uint8_t* cells = nullptr;
   Column labels;  ///< By position. With few owners they take 16 bits, which halves the largest array.
-  bool may_shorten_labels = false;  ///< Set it only if no owners are added during growth.
+  bool may_shorten_labels = false;  ///< Unless it is set, `labels` may be used directly.
   bool has_short_labels = false;
   Column entrances;  ///< By position, for a hub's row that woke with another: that one's position.
   const uint8_t* weights = nullptr;  ///< The tables' or, in a guided half-pass, `lowered`.
@@ -206,6 +206,13 @@ struct State {
 
   // One item at a time, for code that is not vectors.
 
+  uint32_t label_at(uint32_t position) const {
+    return has_short_labels ? reinterpret_cast<const uint16_t*>(labels.data())[position] : labels[position];
+  }
+  void set_label(uint32_t position, uint32_t label) const {
+    has_short_labels ? reinterpret_cast<uint16_t*>(labels.data())[position] = label
+                     : labels[position] = label;
+  }
   uint32_t stencil_at(uint32_t position) const {
     const uint32_t index = part->stencils_by_layer[tables->by_layer_size.divide(position)] + position;
     return tables->stencil_bytes == 2 ? tables->at<uint16_t>(0)[index] : tables->at<uint32_t>(0)[index];

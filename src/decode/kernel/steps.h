@@ -52,6 +52,8 @@ struct Steps {
 
   /// Sets `taken` to the branches that leave each owner but the boundary with an odd number of them.
   void (*peel)(State&);
+  /// The same, but an owner whose own entry of `Owners::defects` is even keeps an even number.
+  void (*peel_by_defects)(State&);
   /// Toggles the `taken` fills, unless they start before their window, and the paths from their ends to their
   /// owners.
   void (*trace_paths)(State&);
@@ -60,6 +62,12 @@ struct Steps {
   void (*fill_plane)(State&, Part);
   /// Appends the edges in the planes that aren't null, for some of `State::rounds`.
   void (*list_edges)(State&, std::span<const BatchRound> rounds, RoundLists& edges);
+
+  // For positions or names, and the range from `begin` up to `end`. Both return how many they stored.
+
+  /// `kept` may be the items' own address.
+  size_t (*keep_within)(std::span<const uint32_t> items, uint32_t begin, uint32_t end, uint32_t* kept);
+  size_t (*find_outside)(std::span<const uint32_t> items, uint32_t begin, uint32_t end, uint32_t* places);
 };
 
 // A batch. `Kernel` says more.
@@ -90,10 +98,13 @@ void start_growth(State& state);
 /// Sets `tick` and `stride` for the next stride, or for the first.
 void start_stride(State& state);
 /// Makes an owner in the middle of a stride, with no rows and no defects. It doesn't grow until `relabel`.
+/// Labels may become wide.
 uint32_t add_owner(State& state);
 /// Weighs and enters the rows of `growing` from `begin` on, which have positions and labels. Each hub among
 /// them brings its other rows.
 void wake_rows(State& state, size_t begin);
+/// Sets the weights of the rows from `begin` on.
+void weigh_rows(State& state, RowList& rows, size_t begin);
 /// `settle_claims`, `wake_rows` and `rouse_sleepers`.
 void wake_claimed(State& state);
 /// Strides until all clusters have finished, or one is stuck. Returns false for that, and for a stop at

@@ -75,6 +75,13 @@ struct Sets {
   Border* borders;    ///< By root.
 
   uint32_t find(uint32_t owner) const { return find_root(parents, owner); }
+  /// Of two roots, which may be the same.
+  void join(uint32_t a, uint32_t b) const {
+    const uint32_t root = std::min(a, b);
+    const uint32_t moved = std::exchange(defects[a ^ b ^ root], 0);
+    defects[root] += moved;
+    parents[a ^ b ^ root] = root;
+  }
 };
 
 /// What some joins mean to each neighbour.
@@ -86,7 +93,7 @@ struct News {
 /// Joins sets, and writes the news of that in the same pass. Only a set with a name costs more than the join.
 class NewsWriter {
  public:
-  /// It replaces `news`. At most `calls` calls of `join` and `gain` may follow, and then `finish`.
+  /// It replaces `news`. At most `calls` calls of the other methods may follow, and then `finish`.
   NewsWriter(Sets sets, News& news, size_t calls)
       : sets_(sets),
         news_(news),
@@ -99,9 +106,7 @@ class NewsWriter {
     const uint32_t b = sets_.find(other);
     const uint32_t root = std::min(a, b);
     const uint32_t absorbed = a ^ b ^ root;
-    const uint32_t moved = std::exchange(sets_.defects[absorbed], 0);
-    sets_.defects[root] += moved;
-    sets_.parents[absorbed] = root;
+    sets_.join(a, b);
     // Fills come in the order of their rounds, so this is seldom mispredicted.
     if ((sets_.borders[a].has_name() || sets_.borders[b].has_name()) && a != b) join_borders(root, absorbed);
     return a != b ? absorbed : 0;
@@ -112,6 +117,18 @@ class NewsWriter {
     const uint32_t root = *changed_ = sets_.find(owner);
     sets_.defects[root] += defects;
     changed_ += sets_.borders[root].has_name() ? 1 : 0;
+  }
+
+  /// The neighbour knows of a vertex by this name, with so many defects.
+  void add_name(uint32_t owner, Side side, Name name, uint32_t told) {
+    const uint32_t root = *changed_ = sets_.find(owner);
+    Border& border = sets_.borders[root];
+    const Name known = border.names[side];
+    *next_[side] = {known, name, 0};
+    next_[side] += known != kNoName ? 1 : 0;
+    changed_ += known != kNoName ? 0 : 1;
+    border.names[side] = known != kNoName ? known : name;
+    border.told[side] += told;
   }
 
   /// Tells the defects that the sets have gained.

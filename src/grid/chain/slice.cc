@@ -16,6 +16,11 @@ std::span<const uint32_t> within(const kernel::RowList& rows, uint32_t begin, ui
   return {std::ranges::lower_bound(all, begin), std::ranges::lower_bound(all, end)};
 }
 
+void move_to_front(size_t begin, size_t size, std::initializer_list<const kernel::Column*> columns) {
+  for (const kernel::Column* column : columns)
+    std::memmove(column->data(), &(*column)[begin], size * sizeof(uint32_t));
+}
+
 template <class Woken>
 void put_news(Bytes& letter, std::span<const Woken> woken, std::span<const Link> links) {
   if (woken.empty() && links.empty()) return;
@@ -37,69 +42,91 @@ void Slice::load(kernel::State& state, const KernelModel& model, const Slab& sla
                  std::array<std::optional<uint32_t>, 2> cuts) {
   state_ = &state;
   kernel::start_batch(*state_, model.kernel_tables());
+  state_->may_shorten_labels = true;
   SG_CHECK(kernel::add_window(*state_, slab, defects));
   kernel::end_batch(*state_);
   own_edges_ = own_rows_ = inner_rows_ = deep_rows_ = {0, static_cast<uint32_t>(state_->positions())};
   cuts_ = {};
+  Range choosing = own_rows_;
+  Range chosen = own_rows_;
   if (const std::optional<uint32_t> round = cuts[kEarlier]) {
     cuts_[kEarlier] = {round_start(*round), round_start(*round + 1)};
     own_edges_.begin = own_rows_.begin = cuts_[kEarlier].begin;
     inner_rows_.begin = cuts_[kEarlier].end;
     deep_rows_.begin = round_start(*round + 2);
+    choosing.begin = round_start(*round - 1);
+    chosen.begin = round_start(*round - 2);
   }
   if (const std::optional<uint32_t> round = cuts[kLater]) {
     cuts_[kLater] = {round_start(*round), round_start(*round + 1)};
     own_edges_.end = inner_rows_.end = cuts_[kLater].begin;
     own_rows_.end = cuts_[kLater].end;
     deep_rows_.end = round_start(*round - 1);
+    choosing.end = round_start(*round + 2);
+    chosen.end = round_start(*round + 3);
   }
+  for (const Part part : {Part::kFirst, Part::kSecond}) set_fringe_aside(part, choosing, chosen);
+}
+
+void Slice::set_fringe_aside(Part which, Range choosing, Range chosen) {
+  kernel::PartState& part = state_->parts[index_of(which)];
+  const std::span<const uint32_t> wide = within(part.defects, chosen.begin, chosen.end);
+  const std::span<const uint32_t> kept = within(part.defects, choosing.begin, choosing.end);
+  std::vector<uint32_t>& fringe = fringes_[index_of(which)];
+  fringe.assign(wide.data(), kept.data());
+  fringe.insert(fringe.end(), kept.data() + kept.size(), wide.data() + wide.size());
+  move_to_front(kept.data() - part.defects.position.data(), kept.size(),
+                {&part.defects.position, &part.stencils});
+  part.defects.size = kept.size();
 }
 
 size_t Slice::pair(const HalfPass& pass) {
   kernel::start_half_pass(*state_, pass);
+  const auto set_cells = [cells = state_->cells](std::span<const uint32_t> positions, uint8_t cell) {
+    for (const uint32_t position : positions) cells[position] = cell;
+  };
+  const std::vector<uint32_t>& fringe = fringes_[index_of(pass.part)];
+  set_cells(fringe, kernel::kUnpaired);
+  for (size_t i = 0; state_->tables->has_hubs && i < fringe.size(); i++) {
+    if (state_->shape_at(fringe[i]).rows > 1) state_->cells[fringe[i]] = kernel::kEmpty;
+  }
   state_->steps->pair_marked(*state_);
-  kernel::RowList& left = *state_->unpaired;
-  for (const uint32_t position : std::span(left.position.data(), left.size))
-    state_->cells[position] = kernel::kEmpty;
-  keep_own(left);
+
+  // Past the cuts, only a neighbour knows which are left over.
+  set_cells(fringe, kernel::kEmpty);
+  const kernel::RowList& left = *state_->unpaired;
+  const std::span<const uint32_t> own = within(left, own_rows_.begin, own_rows_.end);
+  const uint32_t* const first = left.position.data();
+  set_cells({first, own.data()}, kernel::kEmpty);
+  set_cells({own.data() + own.size(), first + left.size}, kernel::kEmpty);
+  set_cells(own, kernel::kUnpaired);
   keep_own(state_->hubs);
   return state_->part->defects.size;
 }
 
 void Slice::write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const {
-  for (const uint32_t position : within(*state_->unpaired, round_start(begin), round_start(end)))
-    put(letter, position - cuts_[cut].begin);
+  put(letter, cuts_[cut].begin);
+  put_all(letter, within(*state_->unpaired, round_start(begin), round_start(end)));
 }
 
 void Slice::hear_leftovers(Side cut, MessageReader letter) {
-  const std::span<const uint32_t> places = letter.view_rest<uint32_t>();
-  const kernel::RowList& defects = state_->part->defects;
-  kernel::RowList& left = *state_->unpaired;
-  left.reserve(left.size + places.size());
-  size_t defect =
-      cut == kEarlier ? 0 : within(defects, 0, own_rows_.end).size();  // Both list them in one order.
-  for (const uint32_t place : places) {
-    while (defect < defects.size && defects.position[defect] != place + cuts_[cut].begin) defect++;
-    SG_CHECK(defect < defects.size);
-    left.position[left.size] = defects.position[defect];
-    left.weights[left.size] = defects.weights[defect];
-    left.shape[left.size++] = defects.shape[defect];
+  const uint32_t shift = cuts_[cut].begin - letter.get<uint32_t>();
+  uint8_t* const cells = state_->cells;
+  const size_t positions = state_->positions();
+  for (const uint32_t theirs : letter.view_rest<uint32_t>()) {
+    SG_CHECK(theirs + shift < positions);
+    cells[theirs + shift] = kernel::kUnpaired;
   }
 }
 
+// A defect past a cut that has a mate there still chooses, but nothing chooses it.
 void Slice::pair_again() {
-  kernel::mark_unpaired(*state_);
   state_->steps->pair_marked(*state_);
-  kernel::RowList& left = *state_->unpaired;
-  while (left.size != 0 && !own_rows_.contains(left.position[left.size - 1])) left.size--;
-  uint32_t* const toggles = state_->part->toggles.data();
-  const Range own = own_edges_;
-  size_t kept = 0;
-  for (const uint32_t name : std::span(toggles, state_->part->toggle_count)) {
-    toggles[kept] = name;
-    kept += own.contains(name / 16) ? 1 : 0;
-  }
-  state_->part->toggle_count = kept;
+  keep_own(*state_->unpaired);
+  kernel::PartState& part = *state_->part;
+  part.toggle_count =
+      state_->steps->keep_within({part.toggles.data(), part.toggle_count}, 16 * own_edges_.begin,
+                                 16 * own_edges_.end, part.toggles.data());
 
   singles_ = state_->unpaired->size + state_->hubs.size;
   kernel::start_growth(*state_);
@@ -112,11 +139,13 @@ void Slice::pair_again() {
 
 void Slice::keep_own(kernel::RowList& rows) const {
   const std::span<const uint32_t> own = within(rows, own_rows_.begin, own_rows_.end);
-  const size_t begin = own.data() - rows.position.data();
   rows.size = own.size();
-  if (begin == 0) return;
-  for (const kernel::Column* column : {&rows.position, &rows.weights, &rows.shape})
-    std::copy_n(&(*column)[begin], rows.size, column->data());
+  move_to_front(own.data() - rows.position.data(), own.size(), {&rows.position, &rows.weights, &rows.shape});
+}
+
+std::span<uint32_t> Slice::find_outside(const uint32_t* items, size_t size, Range range) {
+  uint32_t* const places = scratch_.room(size);
+  return {places, state_->steps->find_outside({items, size}, range.begin, range.end, places)};
 }
 
 void Slice::name_singles() {
@@ -124,9 +153,9 @@ void Slice::name_singles() {
   std::fill_n(borders, singles_ + 1, Border{});
   borders[0].names = {kBoundaryName, kBoundaryName};
   cut_owners_.clear();
-  for (uint32_t owner = 1; owner <= singles_; owner++) {
+  for (const uint32_t place : find_outside(&state_->awake.position[1], singles_, inner_rows_)) {
+    const uint32_t owner = place + 1;
     const uint32_t position = state_->awake.position[owner];
-    if (inner_rows_.contains(position)) continue;
     const Side side = position < inner_rows_.begin ? kEarlier : kLater;
     borders[owner].names[side] = position - cuts_[side].begin + 1;
     borders[owner].told[side] = 1;
@@ -252,13 +281,11 @@ void Slice::start_peeling() {
   std::iota(trees.parents, trees.parents + owners, 0);
   count_parities();
   std::fill_n(trees.borders + 1, owners - 1, Border{});
-  for (const auto [owner, side, name] : cut_owners_) {
-    trees.borders[owner].names[side] = name;
-    trees.borders[owner].told[side] = trees.defects[owner];
-  }
-  NewsWriter writer(trees, news_, size);
   for (const uint32_t fill : std::span(branches, size))
-    writer.join(fills.owner[fill], fills.other_owner[fill]);
+    trees.join(trees.find(fills.owner[fill]), trees.find(fills.other_owner[fill]));
+  NewsWriter writer(trees, news_, cut_owners_.size());
+  for (const auto [owner, side, name] : cut_owners_)
+    writer.add_name(owner, side, name, owner <= singles_ ? 1 : 0);
   writer.finish();
 
   spanning_.clear();
@@ -266,51 +293,43 @@ void Slice::start_peeling() {
 }
 
 void Slice::end_peeling() {
-  // Name 0 is outside the window, so it has no edge to toggle and no path.
-  const auto add_branch = [&](uint32_t a, uint32_t b) {
-    const uint32_t fill = add_fill(0, 0, std::max(a, b), std::min(a, b));
-    state_->fills.is_branch[fill] = 1;
-  };
   count_parities();
   uint32_t* const parities = state_->owners.defects.data();
+  kernel::Fills& fills = state_->fills;
+  size_t fill = fills.size;
+  fills.reserve(fill + heard_[kEarlier].size + heard_[kLater].size);
   for (const Side side : kSides) {
-    for (const Link& link : heard_[side].all()) {
-      if (link.a != link.b) add_branch(link.a, link.b);
+    for (const Link link : heard_[side].all()) {
+      fills.owner[fill] = std::max(link.a, link.b);
+      fills.other_owner[fill] = std::min(link.a, link.b);
+      fill += link.a != link.b ? 1 : 0;
       parities[link.a] += link.defects;
     }
   }
-  // The kernel takes every owner for a defect, so each even one gets a leaf that cancels it.
-  const auto make_odd = [&](uint32_t owner) {
-    if (parities[owner] % 2 == 0) add_branch(owner, state_->owners.size++);
-  };
-  const uint32_t owners = state_->owners.size;
-  for (const CutOwner& cut : cut_owners_) {
-    if (cut.owner <= singles_) make_odd(cut.owner);
-  }
-  for (uint32_t owner = singles_ + 1; owner < owners; owner++) make_odd(owner);
-  state_->steps->peel(*state_);
+  // Name 0 is outside the window, so it has no edge to toggle and no path.
+  std::fill(&fills.lesser_name[fills.size], &fills.lesser_name[fill], 0);
+  std::fill(&fills.greater_name[fills.size], &fills.greater_name[fill], 0);
+  std::fill(&fills.is_branch[fills.size], &fills.is_branch[fill], UINT32_MAX);
+  fills.size = fill;
+  state_->steps->peel_by_defects(*state_);
   state_->steps->trace_paths(*state_);
 }
 
 void Slice::write_edges(Side cut, uint32_t begin, uint32_t end, Bytes& letter) {
-  const Range wanted{round_start(begin), round_start(end)};
-  const uint32_t origin = 16 * cuts_[cut].begin;
   const kernel::PartState& part = *state_->part;
   uint32_t* const kept = scratch_.room(part.toggle_count);
-  size_t size = 0;
-  for (const uint32_t name : std::span(part.toggles.data(), part.toggle_count)) {
-    kept[size] = name - origin;
-    size += wanted.contains(name / 16) ? 1 : 0;
-  }
-  put_all<uint32_t>(letter, {kept, size});
+  put(letter, cuts_[cut].begin);
+  put_all<uint32_t>(letter,
+                    {kept, state_->steps->keep_within({part.toggles.data(), part.toggle_count},
+                                                      16 * round_start(begin), 16 * round_start(end), kept)});
 }
 
 void Slice::hear_edges(Side cut, Part which, MessageReader letter) {
   kernel::PartState& part = state_->parts[index_of(which)];
+  const uint32_t shift = 16 * (cuts_[cut].begin - letter.get<uint32_t>());
   const std::span<const uint32_t> names = letter.view_rest<uint32_t>();
-  const uint32_t origin = 16 * cuts_[cut].begin;
   std::ranges::transform(names, part.toggles.room(part.toggle_count + names.size()) + part.toggle_count,
-                         [&](uint32_t name) { return name + origin; });
+                         [&](uint32_t name) { return name + shift; });
   part.toggle_count += names.size();
 }
 

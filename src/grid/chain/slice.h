@@ -102,6 +102,9 @@ class Slice {
 
   // slice.cc
   uint32_t round_start(uint32_t round) const;
+  void set_fringe_aside(Part which, Range choosing, Range chosen);
+  /// The places of those items, in `scratch_`.
+  std::span<uint32_t> find_outside(const uint32_t* items, size_t size, Range range);
   void keep_own(kernel::RowList& rows) const;
   void name_singles();
   void start_exchange();
@@ -120,7 +123,7 @@ class Slice {
   void enter_wakings();
   void list_wakings();
   void hear_wakings(Side from, std::span<const Woken> woken);
-  uint32_t owner_at(uint32_t position) const { return state_->labels[position] / 16; }
+  uint32_t owner_at(uint32_t position) const { return state_->label_at(position) / 16; }
   uint32_t owner_named(Side side, Name name) const {
     return name == kBoundaryName ? 0 : owner_at(cuts_[side].begin + name - 1);
   }
@@ -139,6 +142,8 @@ class Slice {
   Range own_rows_;
   Range inner_rows_;  ///< Those off the cuts.
   Range deep_rows_;   ///< Those with no neighbour on a cut.
+  /// By part: the defects two rounds past a cut. They can be chosen, but their own choices don't matter here.
+  std::array<std::vector<uint32_t>, kPartCount> fringes_;
 
   // The half-pass.
   bool is_peeling_ = false;

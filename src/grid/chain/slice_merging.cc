@@ -9,9 +9,10 @@ namespace seamgrid::chain {
 /// The rows of the later cut meet each other, and the boundary, by the later slice's edges.
 void Slice::drop_later_fills() {
   kernel::Fills& fills = state_->fills;
-  const uint32_t end = 16 * own_edges_.end;
-  for (size_t fill = fills.size; fill-- != fills.joined;) {
-    if (fills.lesser_name[fill] < end) continue;
+  const std::span<uint32_t> later =
+      find_outside(&fills.lesser_name[fills.joined], fills.size - fills.joined, {0, 16 * own_edges_.end});
+  for (size_t i = later.size(); i-- != 0;) {
+    const size_t fill = fills.joined + later[i];
     fills.size--;
     for (const kernel::Column* column :
          {&fills.lesser_name, &fills.greater_name, &fills.owner, &fills.other_owner})

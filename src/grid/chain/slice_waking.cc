@@ -22,19 +22,12 @@ void Slice::divert_claims() {
   uint32_t* const targets = state_->claims.target.data();
   uint32_t* const labels = state_->claims.label.data();
   size_t size = state_->claims.size;
-  uint32_t* const near = scratch_.room(size);
-  const Range deep = deep_rows_;
-  size_t shallow = 0;
-#pragma GCC unroll 4
-  for (size_t i = 0; i < size; i++) {
-    near[shallow] = i;
-    shallow += deep.contains(targets[i]) ? 0 : 1;
-  }
+  const std::span<uint32_t> near = find_outside(targets, size, deep_rows_);
   // Off the cuts, only a sleeper can have a mate there.
   const uint8_t* const cells = state_->cells;
   const Range inner = inner_rows_;
   size_t diverted = 0;
-  for (const uint32_t i : std::span(near, shallow)) {
+  for (const uint32_t i : near) {
     near[diverted] = i;
     diverted += int{is_asleep(cells[targets[i]])} | int{!inner.contains(targets[i])};
   }
@@ -95,7 +88,7 @@ uint32_t Slice::add_waking(uint32_t position, uint32_t defects) {
   const uint32_t half_reach = state_->cells[position] / 16 % 8;
   wakings_.push_back({position, std::min(2 * half_reach, state_->tick), defects});
   state_->cells[position] = 0;
-  state_->labels[position] = 16 * owner | kernel::kOwnLane;
+  state_->set_label(position, 16 * owner | kernel::kOwnLane);
   Border& border = borders_.room(owner + 1)[owner] = {};
   if (const std::optional<Side> side = cut_of(position)) {
     border.names[*side] = position - cuts_[*side].begin + 1;
@@ -112,7 +105,7 @@ void Slice::enter_wakings() {
   rows.reserve(begin + wakings_.size());
   for (; entered_ < wakings_.size(); entered_++, rows.size++) {
     rows.position[rows.size] = wakings_[entered_].position;
-    rows.label[rows.size] = state_->labels[wakings_[entered_].position];
+    rows.label[rows.size] = 16 * (first_waking_ + entered_) | kernel::kOwnLane;
   }
   kernel::wake_rows(*state_, begin);
   rows.size = begin;  // They grow once `relabel` says so.

@@ -7,6 +7,7 @@
 #include "decode/kernel/steps/peeling.h"
 #include "decode/kernel/steps/placing.h"
 #include "decode/kernel/steps/relabelling.h"
+#include "decode/kernel/steps/sifting.h"
 #include "decode/kernel/steps/tiles.h"
 #include "decode/kernel/steps/waking.h"
 #include "decode/kernel/steps/weighing.h"
@@ -31,10 +32,13 @@ constexpr Steps kSteps{
     .sort_fills = sort_fills,
     .join_fills = join_fills,
     .relabel = relabel<kUniform>,
-    .peel = peel,
+    .peel = peel<false>,
+    .peel_by_defects = peel<true>,
     .trace_paths = trace_paths<kUniform>,
     .fill_plane = fill_plane<kUniform>,
     .list_edges = list_edges,
+    .keep_within = keep_within,
+    .find_outside = find_outside,
 };
 
 }  // namespace steps

@@ -7,7 +7,8 @@
 
 SG_BEGIN_KERNEL
 
-inline void peel(State& state) {
+template <bool kByDefects>
+void peel(State& state) {
   const size_t fills = state.fills.size;
   const size_t owners = state.owners.size;
   const uint32_t* const one = state.fills.owner.data();
@@ -16,7 +17,8 @@ inline void peel(State& state) {
   // By owner: the sum of its branches' places << 32 | kEven if it needs an even number of them | their count.
   constexpr uint64_t kEven = uint64_t{1} << 31;
   uint64_t* const branches = state.long_words.room(owners);
-  std::fill_n(branches, owners, 0);
+  const uint32_t* const defects = state.owners.defects.data();
+  for (size_t i = 0; i < owners; i++) branches[i] = kByDefects ? ~defects[i] << 31 : 0;
   branches[0] = 2;  // The boundary is never a leaf.
   for (size_t i = 0; i < fills; i++) {
     const uint64_t branch = (i << 32 | 1) & -uint64_t{is_branch[i] != 0};
@@ -34,11 +36,13 @@ inline void peel(State& state) {
     const Mask live = first_lanes(fills - i) & overlap(load(is_branch + i), ~0U);
     const Vec a = load(one + i);
     const Vec b = load(other + i);
-    const Mask a_is_leaf = gather_words(counts, a << 3, live) == 1;
-    const Mask b_is_leaf = gather_words(counts, b << 3, live) == 1;
+    const Vec of_a = gather_words(counts, a << 3, live);
+    const Mask a_is_leaf = of_a << 1 == 2;
+    const Mask b_is_leaf = gather_words(counts, b << 3, live) << 1 == 2;
     const Mask is_whole_tree = a_is_leaf & (b_is_leaf | (b == 0));
-    pack(taken + taken_count, is_whole_tree, iota() + i);
-    taken_count += count(is_whole_tree);
+    const Mask is_taken = kByDefects ? is_whole_tree & (of_a == 1) : is_whole_tree;
+    pack(taken + taken_count, is_taken, iota() + i);
+    taken_count += count(is_taken);
     const Mask has_leaf = (a_is_leaf | b_is_leaf) & ~is_whole_tree;
     pack(leaves + leaf_count, has_leaf, select(a_is_leaf, a, b));
     leaf_count += count(has_leaf);
