@@ -34,15 +34,30 @@ std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round fir
   return slices;
 }
 
+std::vector<CodePiece> split_pieces(std::span<const CodePiece> pieces, uint32_t most_rounds) {
+  std::vector<CodePiece> parts;
+  for (CodePiece rest : pieces) {
+    while (rest.rounds > most_rounds) {
+      const CodeSlice slice = slice_code(rest.code.view(), rest.skip, most_rounds);
+      const size_t offset = slice.blocks.data() - rest.code.view().data();
+      const auto skip = static_cast<uint32_t>(slice.skip);
+      parts.push_back({rest.first, most_rounds, skip, rest.code.slice(offset, slice.blocks.size())});
+      rest = {rest.first + most_rounds, rest.rounds - most_rounds, skip + most_rounds,
+              rest.code.slice(offset, rest.code.size() - offset)};
+    }
+    parts.push_back(std::move(rest));
+  }
+  return parts;
+}
+
 bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, RoundLists& defects) {
   defects.clear();
-  // Another core wrote them, and each would be waited for in turn.
-  for (const CodePiece& piece : pieces.first(std::min<size_t>(pieces.size(), 8))) {
-    for (size_t at = 0; at < std::min<size_t>(piece.code.size(), 256); at += 64)
-      __builtin_prefetch(piece.code.view().data() + at);
-  }
   try {
     for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
+      // Another core wrote them, and each would be waited for in turn.
+      for (size_t at = 0; at < std::min<size_t>(piece.code.size(), 256); at += 64)
+        __builtin_prefetch(piece.code.view().data() + at);
+      if (&piece != &pieces.back()) __builtin_prefetch((&piece)[1].code.view().data());
       decode_rounds(piece.code.view(), piece.skip + (from - piece.first), count, defects);
     });
   } catch (const Error&) {
@@ -75,10 +90,18 @@ CorrectionBatch failed_batch(const Extent& extent, Round depends_until) {
   return {.extent = extent, .failed = true, .edges = Blob(std::move(code)), .depends_until = depends_until};
 }
 
-Outcome join_outcomes(const Job& job, std::span<Outcome> boxes) {
+Bytes warm_room_for_edges(const Job& job) {
+  constexpr size_t kMostCachedBytes = 1 << 18;
+  Bytes code;
+  code.reserve(job.input_bytes());
+  for (size_t at = 0; at < std::min(code.capacity(), kMostCachedBytes); at += 64)
+    __builtin_prefetch(code.data() + at, 1, 2);
+  return code;
+}
+
+Outcome join_outcomes(const Job& job, std::span<Outcome> boxes, Bytes code) {
   Outcome joined;
   CorrectionBatch whole{.extent = job.extent, .depends_until = job.input_end};
-  Bytes code;
   size_t bytes = 0;
   for (const Outcome& box : boxes) bytes += box.batches.empty() ? 0 : box.batches.front().edges.size();
   code.reserve(bytes);

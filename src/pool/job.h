@@ -26,13 +26,16 @@ struct CodePiece {
 /// The parts of consecutive pieces that hold rounds `first` up to `end`. They share the pieces' bytes.
 std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round first, Round end);
 
+/// The same rounds, in pieces of at most so many. They share the pieces' bytes.
+std::vector<CodePiece> split_pieces(std::span<const CodePiece> pieces, uint32_t most_rounds);
+
 /// Replaces `defects` with rounds `first` up to `end` of the pieces. False if their code is malformed.
 bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, RoundLists& defects);
 
 /// Consecutive whole segments of a stream.
 struct Job {
   Extent extent;
-  /// The rounds of the segments' windows. A box of a grid gets only its own.
+  /// The rounds of the segments' windows. A box of a grid may get only its own.
   std::vector<CodePiece> input;
   /// Where the last window ends, counted over the stream.
   Round input_end = 0;
@@ -65,7 +68,9 @@ struct Outcome {
 /// The record that stands in for rounds without a correction.
 CorrectionBatch failed_batch(const Extent& extent, Round depends_until);
 
-/// The outcome of a one-segment job, from those of its grid's boxes in order.
-Outcome join_outcomes(const Job& job, std::span<Outcome> boxes);
+/// Empty, but with memory for a usual correction, which is fetched while the units work.
+Bytes warm_room_for_edges(const Job& job);
+/// The outcome of a one-segment job, from those of its grid's boxes in order. `code` is empty.
+Outcome join_outcomes(const Job& job, std::span<Outcome> boxes, Bytes code);
 
 }  // namespace seamgrid::pool

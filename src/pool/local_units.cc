@@ -59,12 +59,12 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
   Gang& gang =
       gangs_[attempt] = {.attempt = attempt, .priority = priority, .first_box = orders.front().box()};
   Queue& queue = queue_of(priority);
-  gang.unanswered = orders.size();
-  gang.entries.reserve(orders.size());
   for (const Order& order : orders) {
-    gang.entries.push_back({.cost = std::chrono::nanoseconds(order.expected_ns)});
-    queue.backlog += gang.entries.back().cost;
+    const Duration cost = std::chrono::nanoseconds(order.expected_ns);
+    gang.entries.insert(gang.entries.end(), order.boxes(), {.cost = cost});
+    queue.backlog += cost * order.boxes();
   }
+  gang.unanswered = gang.entries.size();
   gang.stored = store_orders(std::move(orders), orders_);
   if (queue.gangs.empty()) queue.last_moved = now;
   queue.gangs.push_back(&gang);
@@ -179,8 +179,7 @@ void LocalUnits::finish(Answer answer, Time now) {
   if (entry.is_open) note_takers(gang, now);
   SG_CHECK(!entry.is_open && !entry.answered);
   entry.answered = true;
-  orders_.release(gang.stored.orders[answer.box - gang.first_box]);
-  if (--gang.unanswered == 0 && gang.stored.rounds) orders_.release(*gang.stored.rounds);
+  if (--gang.unanswered == 0) gang.stored.release(orders_);
   if (entry.worker) {
     WorkerState& worker = workers_[*entry.worker];
     if (--worker.held == 0) worker.free_at = now;

@@ -9,8 +9,8 @@
 
 namespace seamgrid::pool {
 
-/// Covers the messages here and in pool/remote, and the layout of the `Backplane`.
-constexpr uint32_t kPoolVersion = 4;
+/// Covers the messages here, in pool/remote and in grid, and the layout of the `Backplane`.
+constexpr uint32_t kPoolVersion = 5;
 
 /// Names one try at a task. A pool's ids rise from 1.
 using AttemptId = uint64_t;
@@ -35,9 +35,12 @@ struct BoxJob {
   BoxIndex box = 0;
   Bytes speeds;  ///< As in `Split`.
   SG_FIELDS(job, shape, cuts, protocol, effort, box, speeds)
+
+  /// An order for a pool's own units may stand for so many boxes from `box` on, each of which answers.
+  uint32_t boxes = 1;
 };
 
-/// Gets exactly one `Answer`.
+/// Gets exactly one `Answer` for each of its boxes.
 struct Order {
   AttemptId attempt = 0;
   ModelPlace model;
@@ -49,6 +52,7 @@ struct Order {
   SG_FIELDS(attempt, model, rule, work, expected_ns, owner, is_background)
 
   BoxIndex box() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).box : 0; }
+  uint32_t boxes() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).boxes : 1; }
 };
 
 /// Why an order has no outcome.

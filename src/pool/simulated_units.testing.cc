@@ -21,6 +21,8 @@ Duration SimulatedUnits::backlog(Priority priority) const {
 }
 
 void SimulatedUnits::start(std::vector<Order> orders, Priority priority, Time) {
+  while (orders.size() < orders.front().boxes())
+    std::get<BoxJob>(orders.emplace_back(Order(orders.back())).work).box++;
   gangs_[orders.front().attempt].size = orders.size();
   orders_by_priority[priority] += orders.size();
   std::ranges::move(orders, std::back_inserter(queues_[static_cast<size_t>(priority)]));

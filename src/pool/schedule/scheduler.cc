@@ -281,14 +281,10 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   if (!attempt.is_lent) bulk_.charge(task->options().owner, task->cost, now);
   if (!task->options().background) recent_work_.add(task->cost, now);
   task->source->recent_work.add(task->cost, now);
-  const Bytes speeds = task->source->box_speeds.of(boxes);
-  for (const Part& part : attempt.parts) {
-    std::vector<Order> orders;
-    orders.reserve(part.end - part.begin);
-    for (BoxIndex box = part.begin; box < part.end; box++)
-      orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1, speeds));
-    part.units->start(std::move(orders), priority, now);
-  }
+  for (const Part& part : attempt.parts)
+    part.units->start(make_orders(*task, id, shape, part.begin, part.end, part.units == &local_), priority,
+                      now);
+  if (boxes > 1) attempt.code = warm_room_for_edges(std::get<Job>(task->work));
 }
 
 void Scheduler::relay(Relay relay) {
@@ -326,7 +322,7 @@ void Scheduler::answered(Answer answer, Time now) {
   in_the_way_.erase(id);
   if (!ended.outcomes.empty()) {
     task->source->short_since.reset();
-    ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes);
+    ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes, std::move(ended.code));
     task->source->box_speeds.add(ended.round_times);
   }
   finish(*task, std::move(ended.result), now);

@@ -7,11 +7,12 @@ bool Task::is_one_window() const {
   return job != nullptr && job->is_one_segment(source->model->model().windowing());
 }
 
-Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
-                 bool spans_machines, const Bytes& speeds) {
+std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex begin,
+                               BoxIndex end, bool is_at_home) {
   const DecodeOptions& options = task.source->options;
   const PoolModel& model = *task.source->model;
-  Order order{
+  std::vector<Order> orders(1);
+  orders[0] = {
       .attempt = attempt,
       .model = model.place(),
       .rule = options.rule,
@@ -19,27 +20,38 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
       .owner = options.owner,
       .is_background = options.background};
   if (shape.units() == 1) {
-    std::visit([&](const auto& work) { order.work = work; }, task.work);
-    return order;
+    std::visit([&](const auto& work) { orders[0].work = work; }, task.work);
+    return orders;
   }
   const Job& job = std::get<Job>(task.work);
+  const bool is_whole = end - begin == shape.units();
+  // A chain's hundreds of exchanges would each take a trip over the network.
+  const GridProtocol protocol = options.protocol.value_or(is_whole ? default_protocol(shape, options.cuts)
+                                                                   : GridProtocol::kSettleAlone);
+  const bool is_shared = is_whole && is_at_home;
+  orders[0].work = BoxJob{.job = is_shared ? job : Job{},
+                          .shape = shape,
+                          .cuts = options.cuts,
+                          .protocol = protocol,
+                          .effort = options.effort,
+                          .speeds = task.source->box_speeds.of(shape.units()),
+                          .boxes = is_shared ? shape.units() : 1};
+  if (is_shared) return orders;
+
   const Segment segment = job.segment(model.model().windowing(), 0);
   const Slab& window = segment.window;
-  // A chain's hundreds of exchanges would each take a trip over the network.
-  const GridProtocol protocol = options.protocol.value_or(
-      spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, options.cuts));
-  const RoundRange rounds = input_rounds(model.model(), {shape, protocol, window, options.rule, speeds}, box);
-  const bool has_junction = rounds.contains(segment.begin - window.begin);
   const Round start = job.shot_start(0) + window.begin;
-  order.work = BoxJob{.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end),
-                              job.input_end, has_junction ? job.carried_in : std::nullopt},
-                      .shape = shape,
-                      .cuts = options.cuts,
-                      .protocol = protocol,
-                      .effort = options.effort,
-                      .box = box,
-                      .speeds = speeds};
-  return order;
+  orders.resize(end - begin, Order(orders[0]));
+  for (BoxIndex box = begin; box < end; box++) {
+    auto& its = std::get<BoxJob>(orders[box - begin].work);
+    const RoundRange rounds =
+        input_rounds(model.model(), {shape, protocol, window, options.rule, its.speeds}, box);
+    const bool has_junction = rounds.contains(segment.begin - window.begin);
+    its.box = box;
+    its.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end), job.input_end,
+               has_junction ? job.carried_in : std::nullopt};
+  }
+  return orders;
 }
 
 }  // namespace seamgrid::pool

@@ -64,8 +64,9 @@ struct Task {
 
 using TaskPtr = std::shared_ptr<Task>;
 
-/// The order for one box, or for the whole task if the shape has one box.
-Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
-                 bool spans_machines, const Bytes& speeds);
+/// For boxes `begin` up to `end`, or for the whole task if the shape has one box. A whole grid that
+/// `is_at_home` gets one order. Otherwise each box gets its own, with only its rounds.
+std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex begin,
+                               BoxIndex end, bool is_at_home);
 
 }  // namespace seamgrid::pool

@@ -13,7 +13,8 @@ struct StoredOrder {
   uint64_t rounds_offset = 0;
   uint64_t rounds_size = 0;
   std::vector<std::array<uint64_t, 2>> codes;  ///< By piece, its offset in those and its size.
-  SG_FIELDS(order, rounds_offset, rounds_size, codes)
+  bool is_shared = false;
+  SG_FIELDS(order, rounds_offset, rounds_size, codes, is_shared)
 };
 
 std::span<CodePiece> pieces_of(Order& order) {
@@ -68,6 +69,15 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
   Bytes packed;
   stored.orders.reserve(orders.size());
   for (Order& order : orders) {
+    const uint32_t boxes = order.boxes();
+    next.is_shared = boxes > 1;
+    if (next.is_shared) {
+      SG_CHECK(orders.size() == 1);
+      // A box reaches its rounds by the headers of the blocks before them in their piece, a cache miss each.
+      constexpr uint32_t kPieces = 12;
+      std::vector<CodePiece>& input = std::get<BoxJob>(order.work).job.input;
+      input = split_pieces(input, 1 + (input.back().end() - input.front().first) / std::min(boxes, kPieces));
+    }
     next.codes.clear();
     for (CodePiece& piece : pieces_of(order)) {
       next.codes.push_back({runs.offset_of(piece.code.view()), piece.code.size()});
@@ -76,16 +86,24 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
     next.order = std::move(order);
     packed.clear();
     pack(next, packed);
-    stored.orders.push_back(store.add(packed));
+    stored.orders.insert(stored.orders.end(), boxes, store.add(packed));
   }
   return stored;
 }
 
-Order load_order(const OrderStore& store, const OrderPlace& place) {
+void StoredOrders::release(OrderStore& store) const {
+  if (rounds) store.release(*rounds);
+  for (size_t box = 0; box < orders.size(); box++) {
+    if (box == 0 || orders[box].offset != orders[box - 1].offset) store.release(orders[box]);
+  }
+}
+
+Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t index) {
   auto stored = unpack_own<StoredOrder>(store.read(place).view());
   const Blob rounds = store.read({stored.rounds_offset, stored.rounds_size});
   for (size_t piece = 0; const auto [offset, size] : stored.codes)
     pieces_of(stored.order)[piece++].code = rounds.slice(offset, size);
+  if (stored.is_shared) std::get<BoxJob>(stored.order.work).box += index;
   return std::move(stored.order);
 }
 

@@ -8,13 +8,15 @@ namespace seamgrid::pool {
 /// The orders of one attempt in an `OrderStore`. Their rounds lie there once, however the boxes overlap, and
 /// units decode them in place.
 struct StoredOrders {
-  /// Release it once all are answered.
   std::optional<OrderPlace> rounds;
-  std::vector<OrderPlace> orders;
+  std::vector<OrderPlace> orders;  ///< By box. Those that share an order lie together.
+
+  /// Once all are answered.
+  void release(OrderStore& store) const;
 };
 
 StoredOrders store_orders(std::vector<Order> orders, OrderStore& store);
-/// The order's rounds are valid until it is answered.
-Order load_order(const OrderStore& store, const OrderPlace& place);
+/// The order for the box at `index` in `StoredOrders::orders`. Its rounds are valid until it is answered.
+Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t index);
 
 }  // namespace seamgrid::pool

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/pack.h"
+#include "rounds/codec.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -30,8 +31,35 @@ TEST(StoredOrders, KeepsOverlappingRoundsOnceAndGivesEachBoxItsOwn) {
     const StoredOrders stored = store_orders(orders, store);
     EXPECT_EQ(stored.rounds.value().size, 80 * scale);
     for (size_t i = 0; i < orders.size(); i++)
-      EXPECT_TRUE(pack(load_order(store, stored.orders[i])) == pack(orders[i]));
+      EXPECT_TRUE(pack(load_order(store, stored.orders[i], i)) == pack(orders[i]));
   }
+}
+
+TEST(StoredOrders, GivesEachBoxOfASharedOrderItsNumberAndAnyOfTheRounds) {
+  constexpr uint32_t kRounds = 100;
+  constexpr uint32_t kSkipped = 9;
+  constexpr uint32_t kBoxes = 13;
+  RoundLists rounds;
+  for (uint32_t round = 0; round < kRounds; round++, rounds.end_round()) {
+    for (uint32_t i = 0; i < 10 * round; i++) rounds.items.push_back(3 * i + round);
+  }
+  Bytes code;
+  encode_rounds(rounds, code);
+  const Job job{.input = {{kSkipped, kRounds - kSkipped, kSkipped, Blob(code)}}};
+  OrderStore store;
+  const StoredOrders stored = store_orders({Order{.work = BoxJob{.job = job, .boxes = kBoxes}}}, store);
+  ASSERT_EQ(stored.orders.size(), kBoxes);
+  for (uint32_t box = 0; box < kBoxes; box++) {
+    const Order order = load_order(store, stored.orders[box], box);
+    EXPECT_EQ(order.box(), box);
+    const Round first = kSkipped + 7 * box;
+    RoundLists own;
+    ASSERT_TRUE(decode_pieces(std::get<BoxJob>(order.work).job.input, first, first + 7, own));
+    EXPECT_TRUE(std::ranges::equal(own.items, RoundsView(rounds).slice(first, 7).all_items()));
+  }
+  stored.release(store);
+  const OrderPlace next = store.add(Bytes(stored.orders[0].size));
+  EXPECT_NE(store.add(Bytes(next.size)).offset, next.offset) << "the order was released more than once";
 }
 
 TEST(StoredOrders, LoadsAWindowOfMoreBatchesThanAMessageMayHave) {
@@ -39,7 +67,7 @@ TEST(StoredOrders, LoadsAWindowOfMoreBatchesThanAMessageMayHave) {
   Job job;
   job.input.assign(Unpacker::kMaxItems / 2 + 1, {.rounds = 1, .code = numbered_bytes(1)});
   const StoredOrders stored = store_orders({Order{.work = job}}, store);
-  EXPECT_EQ(std::get<Job>(load_order(store, stored.orders[0]).work).input.size(), job.input.size());
+  EXPECT_EQ(std::get<Job>(load_order(store, stored.orders[0], 0).work).input.size(), job.input.size());
 }
 
 }  // namespace

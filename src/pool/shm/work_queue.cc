@@ -3,6 +3,7 @@
 namespace seamgrid::pool {
 
 void WorkQueue::push(Ticket first, std::span<const OrderPlace> gang) {
+  for (size_t index = 1; index < gang.size(); index++) __builtin_prefetch(&entry(first + index), 1);
   // The first comes last, so that a worker that sees it sees them all.
   for (size_t index = gang.size(); index-- != 0;) {
     Entry& written = entry(first + index);
@@ -31,8 +32,8 @@ std::optional<WorkQueue::Taken> WorkQueue::take(uint32_t worker, uint32_t worker
     if (front.state.load() < state_of(head, kOpen)) return std::nullopt;
     const uint32_t size = front.gang_size.load();
     const uint32_t front_index = front.index.load();
-    // These two may be a later entry's, but only if this whole gang is closed. So the head moves one entry
-    // at a time, and never past an open one.
+    // These two may be a later entry's, but only if this whole gang is closed. So the head moves only
+    // past entries that were seen closed.
     const uint32_t preferred = worker % workers * size / workers;
     for (uint32_t step = 0; step < size && front_index == 0; step++) {
       const uint32_t index = (preferred + step) % size;
@@ -41,7 +42,9 @@ std::optional<WorkQueue::Taken> WorkQueue::take(uint32_t worker, uint32_t worker
       const Taken taken{{wanted.offset, wanted.size}, head, index, wanted.gang_size};
       if (close(head + index, kFirstWorker + worker)) return taken;
     }
-    head_.compare_exchange_strong(head, head + 1);
+    Ticket next = head + 1;
+    while (next < head + size && entry(next).state.load() > state_of(next, kOpen)) next++;
+    if (head_.load() == head) head_.compare_exchange_strong(head, next);
   }
 }
 

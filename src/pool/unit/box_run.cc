@@ -23,21 +23,19 @@ void BoxRun::receive(const BoxHeader& header, ByteView body) {
 }
 
 std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector) {
-  Answer answer{.attempt = order_.attempt};
   const std::optional<Time> started = part_ ? std::nullopt : std::optional(Clock::now());
-  if (started && !start(cache, corrector)) return answer;
+  if (started && !start(cache, corrector)) return Answer{.attempt = order_.attempt};
   try {
-    ready_ = !part_->finished() && part_->advance(*this);
+    ready_ = part_->advance(*this);
   } catch (const Error&) {
-    return answer;  // The window is past the kernel's limits, as one unit will report.
+    return Answer{.attempt = order_.attempt};  // It is past the kernel's limits, as one unit will report.
   }
   if (started) round_time_ = (Clock::now() - *started) / std::max(input_rounds_.size(), 1U);
-  if (!part_->finished()) return std::nullopt;
-  ready_ = false;
-  if (part_->failed()) return answer;
+  if (ready_ || !part_->finished()) return std::nullopt;
+  if (part_->failed()) return Answer{.attempt = order_.attempt};
+  Answer answer{.attempt = order_.attempt, .counts = part_->counts()};
   answer.outcome = finish(corrector);
   answer.round_ns = std::chrono::nanoseconds(round_time_).count();
-  answer.counts = part_->counts();
   return answer;
 }
 

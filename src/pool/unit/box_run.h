@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "grid/scratch.h"
 #include "pool/unit/corrector.h"
 #include "pool/unit/mapped_models.h"
 
@@ -41,7 +42,8 @@ class BoxRun final : private Outbox {
   std::shared_ptr<const BoxLayout> layout_;
   Segment segment_;
   RoundRange input_rounds_;
-  RoundLists defects_;  ///< Of `input_rounds_`.
+  const std::shared_ptr<RoundLists> scratch_ = borrow_scratch<RoundLists>();
+  RoundLists& defects_ = *scratch_;  ///< Of `input_rounds_`.
   std::unique_ptr<WindowPart> part_;
 };
 

@@ -68,7 +68,7 @@ bool Worker::run_next_order() {
     const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
     if (!taken) continue;
     meter_.start();
-    Order order = load_order(orders_, taken->order);
+    Order order = load_order(orders_, taken->order, taken->index);
     const BoxIndex box = order.box();
     if (placement_) placement_->take();
     attempt_ = order.attempt;
