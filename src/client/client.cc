@@ -163,7 +163,8 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
                       .name = name.name,
                       .rule = static_cast<uint8_t>(options.rule.value_or(kDefaultRule)),
                       .background = options.background,
-                      .temporary = options.temporary};
+                      .temporary = options.temporary,
+                      .low_latency = options.low_latency};
   try {
     return open_as(state(), wanted, model, timeout);
   } catch (const Unavailable&) {
@@ -211,7 +212,8 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& n
 Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
                                std::function<void()> on_readable,
                                const std::function<void(Round)>& on_acknowledged, Duration timeout,
-                               bool waits) {
+                               bool waits, double load) {
+  const std::shared_ptr<ClientThread> chosen = state()->thread_of(stream, load);
   const Timeout in_all(Clock::now(), timeout);
   // Whichever wins first, the cursor is within what the producer finds: only saved rounds are corrected.
   const auto producer = std::make_shared<ProducerHandle>(state(), stream, model);
@@ -226,8 +228,8 @@ Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr
   return ends;
 }
 
-bool Client::approach(const StreamRecord& stream) {
-  ClientThread& thread = state()->thread_of(stream.id);
+bool Client::approach(const StreamRecord& stream, double load) {
+  ClientThread& thread = *state()->thread_of(stream, load);
   size_t prompt = 0;
   thread.run([&] {
     Links& links = thread.core().links();

@@ -35,6 +35,10 @@ struct StreamOptions {
   /// Optional. Called on the client's thread with `Producer::acknowledged` when that may have risen. It must
   /// not block.
   std::function<void(Round)> on_acknowledged;
+  /// A new stream's clients and nodes gather nothing, and so answer within about one sync. It is off because
+  /// those nodes then wake for every batch of every stream. Turn it on for a device that waits for its
+  /// corrections. See journal/low-latency.md.
+  bool low_latency = false;
 };
 
 struct ClientOptions {
@@ -50,6 +54,8 @@ struct ClientOptions {
   std::string name;
   /// It presents this node's certificate, as a process that the node has started does.
   std::optional<NodeId> as_node;
+  /// `take_over` adds loops up to this many, once those that there are would be half busy.
+  size_t most_loops = 1;
 };
 
 struct Refusal {
@@ -166,11 +172,12 @@ class Client {
   };
   /// Opens both ends of a stream whose record and model the caller has, so it needs the stream's replicas but
   /// no catalog. It gives up after `timeout`, and outbids nobody from then on. With `waits`, see `read_from`.
+  /// `load` is the share of a loop that the stream should take.
   Ends take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
                  std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged,
-                 Duration timeout, bool waits);
+                 Duration timeout, bool waits, double load);
   /// Connects to the stream's replicas, if it hasn't. Returns whether a majority of them answers by now.
-  bool approach(const StreamRecord& stream);
+  bool approach(const StreamRecord& stream, double load);
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
 

@@ -46,6 +46,26 @@ TEST_F(ClientTest, DeliversTheReferenceDecodersEdgesInOrder) {
   EXPECT_GT(client.server_cpu_seconds().at(0), 0);
 }
 
+TEST_F(ClientTest, AStreamOfLowLatencyGetsTheSameEdges) {
+  const auto producer = client.open_producer(name, stream.model(), {.low_latency = true});
+  const auto consumer = client.open_consumer(name);
+  append(*producer, stream);
+  EXPECT_EQ(read_and_check(*consumer, stream), stream.end());
+}
+
+TEST_F(ClientTest, StreamsFillOneLoopBeforeTheNextStartsAndThoseOfLowLatencyHaveTheirOwn) {
+  ClientState state(read_cluster_file(cluster->file()), {.most_loops = 2});
+  std::vector<std::shared_ptr<ClientThread>> seats;
+  for (StreamId id = 0; id < 10; id++) seats.push_back(state.thread_of({.id = id}, 0.125));
+  for (StreamId id = 0; id < 8; id++) EXPECT_EQ(seats[id].get() == &state.first_thread(), id < 4);
+  EXPECT_EQ(std::ranges::count(seats, seats[0]), 5);
+  EXPECT_EQ(std::ranges::count(seats, seats[4]), 5);
+  EXPECT_EQ(state.thread_of({.id = 5}), seats[5]);
+  EXPECT_EQ(std::ranges::count(seats, state.thread_of({.id = 20, .low_latency = true})), 0);
+  seats.erase(seats.begin(), seats.begin() + 2);
+  EXPECT_EQ(state.thread_of({.id = 21}, 0.125).get(), &state.first_thread());
+}
+
 TEST_F(ClientTest, ANewConsumerFetchesTheModelAndResumesAtTheCursor) {
   const auto producer = open_producer();
   append(*producer, stream);

@@ -18,8 +18,9 @@ constexpr double kBatchesTimesLinksForMillisecond = 48'000;
 }  // namespace
 
 ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello,
-                           HomeCells home)
-    : network_(loop_.io(), std::move(tls)),
+                           HomeCells home, Pace pace)
+    : pace_(pace),
+      network_(loop_.io(), std::move(tls)),
       core_(loop_, network_, cluster.nodes, hello, home),
       clock_(kBatchesTimesLinksForMillisecond / double(core_.links().reachable().size())),
       clock_timer_(loop_.make_timer([this] { set_period(); })),
@@ -29,6 +30,7 @@ ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wir
         sigemptyset(&interrupt);
         sigaddset(&interrupt, SIGINT);
         pthread_sigmask(SIG_BLOCK, &interrupt, nullptr);
+        if (pace_ == Pace::kPrompt) core_.never_rest();
         loop_.run();
       }) {}
 
@@ -52,6 +54,7 @@ void ClientThread::run(const Loop::Task& task) {
 }
 
 void ClientThread::count_batch() {
+  if (pace_ == Pace::kPrompt) return;
   if (!std::exchange(counting_, true)) {
     clock_.period(loop_.now());  // The count starts now.
     clock_timer_->set(loop_.now() + kCountFor);

@@ -13,7 +13,13 @@ namespace seamgrid {
 /// A `ClientCore` on a real loop, with a thread of its own.
 class ClientThread {
  public:
-  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello, HomeCells home);
+  enum class Pace : uint8_t {
+    kThrifty,  ///< Under load it turns on a clock, and its links rest.
+    kPrompt,
+  };
+
+  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello, HomeCells home,
+               Pace pace);
   /// Lingers briefly to send the last commit points and releases, which save the nodes some waiting.
   ~ClientThread();
 
@@ -33,6 +39,7 @@ class ClientThread {
  private:
   void set_period();
 
+  const Pace pace_;
   AsioLoop loop_;
   TcpNetwork network_;
   ClientCore core_;

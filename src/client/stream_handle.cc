@@ -44,7 +44,7 @@ void save_all_streams() {
 
 StreamHandle::StreamHandle(std::shared_ptr<ClientState> client, const StreamRecord& record)
     : client_(std::move(client)),
-      thread_(client_->thread_of(record.id)),
+      seat_(client_->thread_of(record)),
       title_(fmt::format("stream \"{}\" of user \"{}\"", record.name, record.user)) {}
 
 void StreamHandle::enrol(const std::shared_ptr<StreamHandle>& handle) {

@@ -61,7 +61,8 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
   void check(const std::string& failure) const;
 
   const std::shared_ptr<ClientState> client_;
-  ClientThread& thread_;
+  const std::shared_ptr<ClientThread> seat_;
+  ClientThread& thread_ = *seat_;
   ChangeSignal changed_;  ///< The loop notifies it after each new status.
   std::mutex mutex_;      ///< Among users' threads only. It guards all that they change, in subclasses too.
   Time last_taken_;       ///< When the user last gave it anything to save.

@@ -253,7 +253,8 @@ StreamRecord PlannedRun::wanted_stream(uint32_t index) const {
           .rule_version = device.model_version,
           .background = !stream.entry.rate,
           .job_run = tag,
-          .job_stream = index};
+          .job_stream = index,
+          .low_latency = stream.entry.low_latency};
 }
 
 }  // namespace seamgrid

@@ -20,7 +20,7 @@ JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCou
       plan_(std::move(plan)),
       checked_plan_(plan_),
       origin_(origin),
-      working_(plan_.entry.rate ? &workers.clocked : &workers.unclocked),
+      working_(&workers.of(plan_.entry)),
       bidding_(&workers.blocking) {
   checked_plan_.point = std::move(checkers_point);
   bidding_.post([this, open = std::move(open)] { bid(open); });

@@ -24,9 +24,9 @@ class LocalGeneratorMachine final : public GeneratorMachine {
                  .credentials = setup.credentials},
         self_(setup.self),
         data_dir_(setup.data_dir),
-        client_(cluster_, {.loops = std::clamp<size_t>(setup.cores / 8, 1, 8),
-                           .saves_when_dropped = false,
-                           .as_node = self_}),
+        client_(cluster_, {.saves_when_dropped = false,
+                           .as_node = self_,
+                           .most_loops = std::max<size_t>(setup.cores / 2, 1)}),
         ranges_(setup.cores) {}
 
   [[noreturn]] void run() {

@@ -16,6 +16,11 @@ constexpr uint64_t kDefectsWorthABaton = 16 << 10;
 constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);
 
+double client_load(const StreamPlan& plan, const StreamRecord& stream) {
+  if (!plan.entry.rate) return TakeoverPolicy::kCoresWithoutAClock;
+  return BatchSchedule(plan, Time(), std::nullopt).client_load(stream.replicas.size(), /*has_tls=*/true);
+}
+
 }  // namespace
 
 RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices,
@@ -149,7 +154,8 @@ void RunShare::prepare(const StreamRecord& stream) {
     } catch (const std::exception& error) {
       return spdlog::warn("can't prepare for {}: {}", stream.name, error.what());
     }
-    for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime; !client_.approach(stream);) {
+    for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime;
+         !client_.approach(stream, client_load(plan, stream));) {
       if (is_ending_ || Clock::now() > end) return;
       std::this_thread::sleep_for(TakeoverPolicy::kTick);
     }
@@ -172,12 +178,12 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
                            .awaits_baton = !last_progress || baton,
                            .is_takeover = last_progress.has_value()};
   if (clock_) origin.vacant_since = std::max(last_progress.value_or(Clock::now()), clock_->start);
-  const auto open = [this, stream, timeout, waits = origin.awaits_baton,
+  const auto open = [this, stream, timeout, waits = origin.awaits_baton, load = client_load(plan, stream),
                      model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
                         std::function<void()> on_readable,
                         const std::function<void(Round)>& on_acknowledged) {
     if (is_ending_) throw Error("its run has ended");
-    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits);
+    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits, load);
   };
   streams_[index] = std::make_shared<Held>(
       stream.name, std::move(plan), checkers_points_[run_->places[index].point], origin, open, workers_);

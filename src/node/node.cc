@@ -120,6 +120,8 @@ class Node::State final : roundlog::Host {
 
   std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
     turn_clock_.count_batch();
+    if (const HeldStream* const held = streams_.find(stream); held && held->record.low_latency)
+      turn_clock_.hurry(loop_.now());
     return streams_.admit(stream, batch);
   }
 

@@ -16,24 +16,28 @@ class TurnClock {
   static constexpr Duration kLongestPeriod = std::chrono::milliseconds(2);
   /// A shorter sleep costs as much as the wake-ups that it saves.
   static constexpr Duration kShortestPeriod = std::chrono::microseconds(200);
+  static constexpr Duration kHurryLasts = std::chrono::seconds(3);
 
   /// At `batches_for_millisecond` a second, the period is 1 ms.
   explicit TurnClock(double batches_for_millisecond) : batches_for_millisecond_(batches_for_millisecond) {}
 
   void count_batch() { batches_++; }
+  /// There is no clock for a while, since a stream of low latency is using the loop.
+  void hurry(Time now) { hurried_until_ = now + kHurryLasts; }
 
   /// From the batches since the last call. Zero for no clock.
   Duration period(Time now) {
     const double rate =
         static_cast<double>(std::exchange(batches_, 0)) / to_seconds(now - std::exchange(since_, now));
     const Duration period = from_seconds(1e-3 * rate / batches_for_millisecond_);
-    return period < kShortestPeriod ? Duration() : std::min(period, kLongestPeriod);
+    return period < kShortestPeriod || now < hurried_until_ ? Duration() : std::min(period, kLongestPeriod);
   }
 
  private:
   const double batches_for_millisecond_;
   uint64_t batches_ = 0;
   Time since_;
+  Time hurried_until_;
 };
 
 }  // namespace seamgrid

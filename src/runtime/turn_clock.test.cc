@@ -18,6 +18,10 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   EXPECT_EQ(period_at(16'000), 1ms);
   EXPECT_EQ(period_at(500'000), TurnClock::kLongestPeriod);
   EXPECT_EQ(period_at(0), 0ms);
+  clock.hurry(now);
+  EXPECT_EQ(period_at(16'000), 0ms);
+  EXPECT_EQ(period_at(16'000), 0ms);
+  EXPECT_EQ(period_at(16'000), 1ms);
 }
 
 }  // namespace

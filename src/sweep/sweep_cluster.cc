@@ -15,18 +15,17 @@ namespace {
 
 /// Enough of the client's threads that each is at most half busy. More would only send smaller messages.
 size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& entries) {
-  // CPU seconds for each copy that is sent, with its replies, and with TLS its encryption.
-  constexpr double kForABatch = 8e-6;
-  const double for_a_defect = cluster.credentials.empty() ? 0.3e-9 : 0.8e-9;
   const size_t most = std::clamp<size_t>(usable_cores() / 4, 1, 8);
-  double busy = for_a_defect * clocked_defects_per_s(entries);
+  const size_t copies = cluster.replicas != 0 ? cluster.replicas : cluster.nodes.size();
+  double busy = 0;
   for (const auto& [entry, device, shot_length, point] : entries) {
     if (!entry.rate) return std::min<size_t>(most, 4);
+    if (entry.low_latency) continue;
     const StreamPlan plan{entry, device, shot_length, NoiseKey("")};
-    busy += kForABatch * entry.count * BatchSchedule(plan, Time(), std::nullopt).batch_rate();
+    busy += entry.count *
+            BatchSchedule(plan, Time(), std::nullopt).client_load(copies, !cluster.credentials.empty());
   }
-  const auto copies = static_cast<double>(cluster.replicas != 0 ? cluster.replicas : cluster.nodes.size());
-  return static_cast<size_t>(std::min(1 + 2 * copies * busy, static_cast<double>(most)));
+  return static_cast<size_t>(std::min(1 + 2 * busy, static_cast<double>(most)));
 }
 
 /// The nodes of killed sweeps died with them. Their tallies are saved up to the last seconds, which aren't

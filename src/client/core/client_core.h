@@ -28,6 +28,7 @@ class ClientCore {
   Requests& requests() { return requests_; }
   CatalogClient& catalog() { return catalog_; }
   ConsumerSet& consumers() { return consumers_; }
+  void never_rest() { longest_rest_ = {}; }
 
   // For `StreamEnd`.
 
@@ -61,6 +62,7 @@ class ClientCore {
   std::shared_ptr<ClientCore*> ending_turn_;
   const std::unique_ptr<Timer> timer_;
   const std::unique_ptr<Timer> flush_timer_;
+  Duration longest_rest_ = kLongestRest;
   Time next_slow_tick_;
   bool idle_ = false;  ///< The timer is set for `kIdleTick`.
 };

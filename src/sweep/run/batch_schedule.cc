@@ -13,6 +13,9 @@ constexpr double kLargestBatchDefects = 192 << 10;
 constexpr Round kLargestBatchRounds = 8192;
 /// A batch that has been overdue for this long when the clock stops is not sent.
 constexpr Duration kBacklog = std::chrono::milliseconds(500);
+/// With low latency, a larger window goes in parts, so that little is left to draw and save at its end.
+constexpr double kPartDefects = 8 << 10;
+constexpr Duration kShortestPart = std::chrono::microseconds(300);
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 /// A window that waits because its stream lags looks this often whether that is still so.
 constexpr Duration kLagPoll = 2 * BatchSchedule::kLinger;
@@ -120,9 +123,17 @@ Time BatchSchedule::due(const Extent& extent, Time now) const {
 
 double BatchSchedule::batch_rate() const {
   const double rate = plan_.entry.rate.value_or(0);
-  const auto window = static_cast<double>(std::min(window_end_after(0), largest_batch_));
+  const auto window = static_cast<double>(std::min(window_end_after(0), largest_part()));
   const double gathered = std::min(static_cast<double>(small_batch_), rate * to_seconds(linger()));
   return rate / std::max({1.0, std::min(window, rate * to_seconds(kLongestWait)), gathered});
+}
+
+double BatchSchedule::client_load(size_t replicas, bool has_tls) const {
+  // CPU seconds for each copy that is sent, with its replies.
+  constexpr double kForABatch = 8e-6;
+  const double for_a_defect = has_tls ? 0.8e-9 : 0.3e-9;
+  const double defects = plan_.entry.rate.value_or(0) * plan_.device->peak_defects;
+  return static_cast<double>(replicas) * (kForABatch * batch_rate() + for_a_defect * defects);
 }
 
 Round BatchSchedule::window_end_after(Round round) const {
@@ -133,7 +144,13 @@ Round BatchSchedule::window_end_after(Round round) const {
   return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
 }
 
-Duration BatchSchedule::linger() const { return kLinger; }
+Duration BatchSchedule::linger() const { return plan_.entry.low_latency ? Duration() : kLinger; }
+
+Round BatchSchedule::largest_part() const {
+  if (!plan_.entry.low_latency) return largest_batch_;
+  const auto in_shortest = static_cast<Round>(plan_.entry.rate.value_or(0) * to_seconds(kShortestPart));
+  return std::min(std::max(rounds_with(kPartDefects, *plan_.device), in_shortest), largest_batch_);
+}
 
 Duration BatchSchedule::lag(Time now, Round delivered) const {
   const Windowing& windowing = model_.windowing();
@@ -160,6 +177,10 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     gather_until = clock_->due_by(clock_->due(end - 1) + std::max(paced, linger()));
     if (paced <= linger()) gather_until = std::min(gather_until, next_ + small_batch_);
     gather_until = std::max(gather_until, due);
+    if (plan_.entry.low_latency && paced <= kShortestPart) {
+      const Round parts = (end - next_ - 1) / largest_part() + 1;
+      if (parts > 1) most = std::min(most, std::max(due, next_ + (end - next_) / parts));
+    }
   } else if (plan_.awaits_errors() && !length_declared_) {
     const bool stalls =
         plan_.consumer_stalls(pace_.time_used.value_or(now) - start_ + from_seconds(plan_.entry.start_s));

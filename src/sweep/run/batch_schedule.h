@@ -50,6 +50,8 @@ class BatchSchedule {
   Time due(const Extent& extent, Time now) const;
   /// About how many batches a second a stream with a clock has.
   double batch_rate() const;
+  /// About the share of a client's loop that those take.
+  double client_load(size_t replicas, bool has_tls) const;
   bool finished() const { return next_ >= end_; }
 
  private:
@@ -57,6 +59,8 @@ class BatchSchedule {
   void plan_end();
   Round window_end_after(Round round) const;
   Duration linger() const;
+  /// Of a window, in rounds.
+  Round largest_part() const;
   /// For how long the correction of round `delivered` has been owed.
   Duration lag(Time now, Round delivered) const;
   /// Where the first shot starts that is held.

@@ -91,6 +91,28 @@ TEST(BatchSchedule, GathersWindowsForAsLongAsItsCorrectionsLag) {
   EXPECT_EQ(schedule.claim(at(1.201), 0).value().rounds, 100);
 }
 
+TEST(BatchSchedule, WithLowLatencySendsEachSmallWindowAtOnceUnlessItLags) {
+  StreamPlan plan = small_plan(10, 50000);
+  plan.entry.low_latency = true;
+  const std::vector<Claim> claims = all_claims(plan, at(0.1));
+  EXPECT_EQ(claims.size(), 500);
+  for (const Claim& claim : claims) EXPECT_EQ(claim.time, plan.clock(kStart)->due(claim.end() - 1));
+  BatchSchedule lagging(plan, kStart, std::nullopt);
+  lagging.claim(at(0.01), 0);
+  EXPECT_GT(lagging.next_due(at(0.01), 0), at(0.011));
+}
+
+TEST(BatchSchedule, WithLowLatencySendsALargeWindowInEvenParts) {
+  StreamPlan plan = small_plan(10, 1000);
+  plan.entry.low_latency = true;
+  const auto noisy = std::make_shared<Device>(*plan.device);
+  noisy->peak_defects = 2000;
+  plan.device = noisy;
+  std::vector<Round> ends;
+  for (const Claim& claim : all_claims(plan, at(0.02))) ends.push_back(claim.end());
+  EXPECT_EQ(ends, (std::vector<Round>{3, 6, 10, 13, 16, 20}));
+}
+
 TEST(BatchSchedule, SlowRoundsDoNotWaitForTheirWindow) {
   const std::vector<Claim> claims = all_claims(small_plan(100, 0.5), at(11));
   ASSERT_EQ(claims.size(), 5);

@@ -24,11 +24,13 @@ size_t working_threads() { return std::min<size_t>(2 + usable_cores() / 3, 16); 
 
 RunWorkers::RunWorkers(size_t streams)
     : clocked("clocked", working_threads()),
+      prompt("prompt", working_threads(), Workers::Priority::kPrompt),
       unclocked("unclocked", working_threads(), Workers::Priority::kLow),
       blocking("blocking", calls_at_once(streams)) {}
 
 void RunWorkers::stop() {
   clocked.stop();
+  prompt.stop();
   unclocked.stop();
   blocking.stop();
 }
@@ -42,7 +44,8 @@ bool StreamRun::opens_early() const { return from_seconds(plan_.entry.start_s) <
 void StreamRun::open() {
   const StreamOptions options{.rule = plan_.entry.rule,
                               .background = !plan_.entry.rate,
-                              .on_acknowledged = [this](Round end) { acks_.on_acknowledged(end); }};
+                              .on_acknowledged = [this](Round end) { acks_.on_acknowledged(end); },
+                              .low_latency = plan_.entry.low_latency};
   producer_ = service_.open_producer(name_, plan_.device->model, options);
   if (producer_->next() != Position{}) throw Error("the stream {} is already in use", name_.name);
   consumer_ = service_.open_consumer(name_, [this] {
@@ -62,7 +65,7 @@ void StreamRun::open_late() {
 
 void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
   run_start_ = options.run_start;
-  Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
+  Workers& workers = workers_.of(plan_.entry);
   const auto on_error = [this](const std::exception& error) { fail(error); };
   checker_.emplace(plan_, std::move(options));
   feeder_.emplace(plan_, BatchSchedule(plan_, run_start_, run_stop), *checker_, acks_, workers);

@@ -35,8 +35,12 @@ inline size_t calls_at_once(size_t streams) {
 struct RunWorkers {
   explicit RunWorkers(size_t streams);
   void stop();
+  Workers& of(const StreamEntry& entry) {
+    return !entry.rate ? unclocked : entry.low_latency ? prompt : clocked;
+  }
 
   Workers clocked;    ///< Makes and checks rounds that have a clock.
+  Workers prompt;     ///< The same for those of low latency.
   Workers unclocked;  ///< The same for the others, at a lower priority.
   Workers blocking;   ///< Makes the calls that wait for the cluster.
 };

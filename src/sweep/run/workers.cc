@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -16,15 +17,13 @@ namespace {
 
 /// Each tick adds half of itself to a round's lag, twice. journal/sweep-threads.md has the cost of others.
 constexpr Duration kTick = std::chrono::microseconds(500);
-/// A task that is this late gets another thread.
 constexpr Duration kLate = std::chrono::milliseconds(3);
+constexpr Duration kLateIfPrompt = std::chrono::microseconds(300);
 constexpr Time kNever = Time::max();
 
 constexpr auto kLater = [](const auto& a, const auto& b) {
   return std::tie(a.due, a.order) > std::tie(b.due, b.order);
 };
-
-Time next_tick(Time time) { return time + (kTick - time.time_since_epoch() % kTick); }
 
 }  // namespace
 
@@ -46,12 +45,19 @@ void Workers::Sleeper::wait() {
   rung = 0;
 }
 
-Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers_(threads) {
+Workers::Workers(const char* name, size_t threads, Priority priority)
+    : tick_(priority == Priority::kPrompt ? Duration(1) : kTick),
+      late_(priority == Priority::kPrompt ? kLateIfPrompt : kLate),
+      sleepers_(threads) {
   try {
     for (Sleeper& sleeper : sleepers_) {
       threads_.emplace_back([this, &sleeper, name, priority] {
         pthread_setname_np(pthread_self(), name);
         if (priority == Priority::kLow) set_thread_rank(ThreadRank::kBackground);
+        if (priority == Priority::kPrompt) {
+          set_thread_rank(ThreadRank::kAnswers);
+          prctl(PR_SET_TIMERSLACK, 1UL);  // By default an alarm may be 50 us late.
+        }
         work(sleeper);
       });
     }
@@ -64,15 +70,16 @@ Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers
 Workers::Workers(Workers* pool) : lane_(new Lane{pool}) {}
 
 void Workers::post_at(Time time, Task task) {
-  if (lane_) {
-    return lane_->pool->post_at(time, [lane = lane_, task = std::move(task)] {
-      const std::shared_lock running(lane->running);
-      if (lane->is_open) task();
-    });
-  }
+  Workers& pool = lane_ ? *lane_->pool : *this;
   time = std::max(time, Clock::now());
-  posted_.push({time, 0, std::move(task)});
-  if (next_look_.load() > time + kTick) ring();
+  pool.posted_.push({time, 0, std::move(task), lane_});
+  if (pool.next_look_.load() > time + pool.tick_) pool.ring();
+}
+
+void Workers::run(Timed timed) {
+  if (!timed.lane) return timed.task();
+  const std::shared_lock running(timed.lane->running);
+  if (timed.lane->is_open) timed.task();
 }
 
 void Workers::stop() {
@@ -101,15 +108,15 @@ void Workers::work(Sleeper& self) {
       continue;
     }
     std::ranges::pop_heap(tasks_, kLater);
-    Task task = std::move(tasks_.back().task);
+    Timed timed = std::move(tasks_.back());
     tasks_.pop_back();
     // This task may take long, so the next must have a thread that will come for it.
     const bool needs_help =
         !tasks_.empty() &&
-        (tasks_.front().due + kLate < now || next_look_.load() > std::max(tasks_.front().due, now) + kTick);
+        (tasks_.front().due + late_ < now || next_look_.load() > std::max(tasks_.front().due, now) + tick_);
     lock.unlock();
     if (needs_help) ring();
-    std::exchange(task, nullptr)();
+    run(std::move(timed));
     lock.lock();
   }
 }
@@ -117,7 +124,7 @@ void Workers::work(Sleeper& self) {
 void Workers::look() {
   // A thread that is awake will look soon, or else the next alarm stands in for it.
   const bool any_awake = asleep_.size() < sleepers_.size();
-  next_look_ = first_alarm() - (any_awake ? kLate : Duration());
+  next_look_ = first_alarm() - (any_awake ? late_ : Duration());
   to_ring_ = asleep_.empty() ? nullptr : asleep_.back();
   posted_.pop_all([this](Timed timed) {
     timed.order = taken_++;
@@ -141,11 +148,12 @@ void Workers::sleep(Sleeper& self, Lock& lock) {
 
 Time Workers::alarm_for_a_sleeper() const {
   if (tasks_.empty()) return kNever;
-  const Time tick = next_tick(tasks_.front().due);
+  const Time due = tasks_.front().due;
+  const Time tick = due + (tick_ - due.time_since_epoch() % tick_);
   const auto in_time =
-      std::ranges::count_if(asleep_, [&](Sleeper* other) { return other->alarm <= tick + kLate; });
+      std::ranges::count_if(asleep_, [&](Sleeper* other) { return other->alarm <= tick + late_; });
   if (first_alarm() > tick) return tick;
-  return in_time < 2 ? tick + kLate : kNever;
+  return in_time < 2 ? tick + late_ : kNever;
 }
 
 Time Workers::first_alarm() const {

@@ -19,7 +19,11 @@ namespace seamgrid {
 /// tick.
 class Workers {
  public:
-  enum class Priority : uint8_t { kNormal, kLow };
+  enum class Priority : uint8_t {
+    kPrompt,  ///< There are no ticks: each task has a wake-up at its own time.
+    kNormal,
+    kLow,
+  };
   using Task = std::function<void()>;
 
   /// Throws `std::system_error` if the system has too few threads.
@@ -39,6 +43,7 @@ class Workers {
     Time due;
     uint64_t order = 0;  ///< Of posting.
     Task task;
+    std::shared_ptr<Lane> lane;  ///< If it was posted through one.
   };
   struct Sleeper {
     void ring();
@@ -50,6 +55,7 @@ class Workers {
   };
   using Lock = std::unique_lock<SpinFirstMutex>;
 
+  static void run(Timed timed);
   void work(Sleeper& self);
   void ring();
   // These need the lock.
@@ -61,6 +67,8 @@ class Workers {
   Time first_alarm() const;
 
   const std::shared_ptr<Lane> lane_;  ///< If it has no threads. Nothing below is used then.
+  const Duration tick_{};
+  const Duration late_{};  ///< A task that is this late gets another thread.
   Mailbox<Timed> posted_;
   std::atomic<Time> next_look_{};
   std::atomic<Sleeper*> to_ring_{nullptr};  ///< Null if none sleeps, or one has just been rung.
