@@ -96,3 +96,7 @@ Runs of 160 s, one each, in this order: slowed at 19 s for 20 s, power losses at
   Its sockets held up to 1.2 MB unread. The kernel took 18% of it, the cipher 16% and other copies 13%. A sync took 1 ms.
 - Units under `SCHED_IDLE` cut the loop's wait from 0.28-0.41 of the time to 0.12-0.16, and nearly doubled their own. At nice 10 the loop waited 0.25-0.31. The three took turns every 10 s.
 - With three machines, lag was 42 / 257 ms under BBR, these machines' default, and 24 / 178 under CUBIC. That is one run each.
+
+## With socket threads
+
+Questions: is the loop still full, and what holds the lag if not? Does the congestion control still matter?
