@@ -100,3 +100,16 @@ Runs of 160 s, one each, in this order: slowed at 19 s for 20 s, power losses at
 ## With socket threads
 
 Questions: is the loop still full, and what holds the lag if not? Does the congestion control still matter?
+
+The same faults, on quicker hosts. One run each.
+
+| Build | Hosts' share, at its worst | Lag p50 / p99, ms | Streams over 50 ms | Seconds without a majority | Streams over, without those |
+|---|---|---|---|---|---|
+| e335af8 | 26% of one machine | 12 / 32 | 5 | 2 | 3 |
+| The same, under Reno | 42% of one, and 20% of a survivor | 15 / 64 | 395 | 10 | 66 |
+| 96f93e9 | 38 to 57% of three at once | 17 / 96 | 350 | 16 | 282 |
+
+- No loop is full now: the node's takes 0.35 of a core, its socket thread 0.22, and the generator's 0.3. Half of the cores idle. Reno showed no gain, so the system's default stays.
+- The hosts' share decides more than the build does.
+- The worst streams have d = 45 or 51 and windows of over a second. They have about 220 corrections in 300 s, so the third late one fails them.
+- With three machines stalling, streams circled among those three.
