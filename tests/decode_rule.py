@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain, pairwise, repeat
 
+import ensemble_rule
 from junction_rule import BOUNDARY, Junction
 from model_rules import HERALDS, A, B, Graph
 
@@ -35,7 +36,7 @@ class Model:
         if rule != "plain":
             parts += [A] * any(graph.parts[edge[0]] == A and graph.edges[edge][1] for edge in self.weights)
             parts += [B] * (B in graph.tangled)
-        if rule == "accurate":
+        if rule in ("accurate", "ensemble"):
             parts += [A + B - parts[-1], parts[-1]]
         return [part for part in parts if part in graph.parts]
 
@@ -183,7 +184,8 @@ def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edg
         slab.guides = None
         weights = {edge: weight for edge, (weight, _, _) in graph.edges.items() if weight}
         return half_pass(model, slab, weights, fired, is_guided=False)
-    return set().union(*results.values())
+    result: set[Edge] = set().union(*results.values())
+    return ensemble_rule.Ensemble(model, slab, result).refine() if rule == "ensemble" else result
 
 
 def segments(model: Model, sealed_after: float = math.inf) -> Iterator[tuple[int, range, range]]:

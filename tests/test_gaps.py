@@ -43,7 +43,9 @@ def shortest_odd_cycle(edges: list[tuple[tuple[int, int], int, bool]], vertices:
 def expected_gaps(decoder: Decoder, fired: set[int], rule: str, observables: int) -> list[float]:
     model, graph = decoder.model, decoder.model.graph
     whole = Slab(model, range(len(graph.starts) - 1))
-    result = decode_slab(model, whole, rule, toggled(fired, model.likely))
+    result = decode_slab(
+        model, whole, "accurate" if rule == "ensemble" else rule, toggled(fired, model.likely)
+    )
     if whole.guides is None:
         return [0] * observables
     weights = {}

@@ -34,7 +34,8 @@ class Decoder(GraphMethods):
     It is made from a `Model`, a Stim circuit or error model, or a check matrix with the further arguments of
     `from_check_matrix`. Or it starts empty, for `add_edge`.
 
-    `rule` is "plain", "correlated" (the default) or "accurate". `enable_correlations=False` picks "plain".
+    `rule` is "plain", "correlated" (the default), "accurate" or "ensemble".
+    `enable_correlations=False` picks "plain".
 
     Any number of threads may share one. They run in parallel, since decoding releases the GIL. Each method
     raises `seamgrid.Error`, a `ValueError`, for a shot that no errors of the model explain, and takes

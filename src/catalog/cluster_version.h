@@ -11,9 +11,10 @@ enum class ClusterVersion : uint32_t {
   k1 = 1,  ///< The first release.
   k2 = 2,  ///< Random identities, version 2 of the rules, and the formats and messages that came with them.
   k3 = 3,  ///< Racks, and the messages that came with them.
+  k4 = 4,  ///< The rule `ensemble`, and the formats and messages that came with it.
 };
 
 /// The newest that this program understands.
-constexpr ClusterVersion kProgramVersion = ClusterVersion::k3;
+constexpr ClusterVersion kProgramVersion = ClusterVersion::k4;
 
 }  // namespace seamgrid

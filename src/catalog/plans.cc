@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "catalog/job_plans.h"
+#include "catalog/known_rules.h"
 
 namespace seamgrid {
 namespace {
@@ -321,6 +322,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
         "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
         wanted.rule_version);
   }
+  check_cluster_knows_rule(catalog.version, wanted.rule);
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
   const size_t promised = wanted.job_run == 0 ? promised_streams(catalog, wanted.user) : 0;

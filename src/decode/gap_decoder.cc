@@ -50,7 +50,8 @@ void GapDecoder::observe(const HalfPass& pass, const kernel::State& state) {
 
 bool GapDecoder::predict(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
   const Round length = graph_.shot_length;
-  return segment_at(model_.windowing(), length, 0).end == length && decode_whole(shots, observables, gaps);
+  return graph_.rule != Rule::kEnsemble && segment_at(model_.windowing(), length, 0).end == length &&
+         decode_whole(shots, observables, gaps);
 }
 
 bool GapDecoder::correct(RoundsView shots) {
@@ -59,7 +60,8 @@ bool GapDecoder::correct(RoundsView shots) {
   corrections_.rounds.clear();
   finished_passes_ = 0;
   bool is_explained = false;
-  steps_.decode(graph_.kernel_model, graph_.rule, {&all, 1}, corrections_,
+  // A gap is that of the half-passes' own result.
+  steps_.decode(graph_.kernel_model, std::min(graph_.rule, Rule::kAccurate), {&all, 1}, corrections_,
                 [&](size_t /*segment*/, bool is_corrected) { is_explained = is_corrected; });
   return is_explained;
 }

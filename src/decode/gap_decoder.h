@@ -16,7 +16,7 @@ class GapDecoder {
   Round shot_length() const { return graph_.shot_length; }
 
   /// `ShotDecoder::predict_together`, with a gap for each shot and observable too. It returns false for shots
-  /// of several segments as well: then predict each alone, and use `find`.
+  /// of several segments and under `ensemble` as well: then predict each alone, and use `find`.
   bool predict(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps);
   /// The gaps of one shot of any length, whose observables have been `predicted` elsewhere.
   void find(RoundsView defects, std::span<const uint64_t> predicted, std::span<Gap> gaps);

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "decode/ensemble.h"
 #include "decode/interruption.h"
 #include "decode/kernel/state.h"
 #include "decode/kernel/tables.h"
@@ -95,7 +96,10 @@ struct Window {
 class KernelTest : public testing::Test {
  protected:
   /// New scratch memory is then all 0x7F, which is the worst for a step that reads a cell that was never set.
-  KernelTest() { mallopt(M_PERTURB, 0x80); }
+  KernelTest() {
+    mallopt(M_PERTURB, 0x80);
+    kernel.observe(std::bind_front(&Ensemble::observe, &ensemble));
+  }
   ~KernelTest() override { mallopt(M_PERTURB, 0); }
 
   /// A window's edges, with the last resort if the kernel asks for it.
@@ -103,7 +107,7 @@ class KernelTest : public testing::Test {
                                                     const Window& window) {
     kernel.start_batch(model);
     EXPECT_TRUE(kernel.add_window(window.slab, window.defects));
-    if (kernel.run(model.half_passes(rule))) return edges_of(0, window.slab);
+    if (kernel.run(model.half_passes(rule))) return result_of(model, rule, 0, window.slab);
     stuck++;
     return last_resort(model.model(), window.slab, window.defects);
   }
@@ -113,6 +117,15 @@ class KernelTest : public testing::Test {
     const Round middle = slab.begin + slab.rounds() / 3;
     kernel.append_edges(window, slab.begin, middle, rounds);
     kernel.append_edges(window, middle, slab.end, rounds);
+    return listed(rounds);
+  }
+
+  std::vector<SlabEdge> result_of(const KernelModel& model, Rule rule, size_t window, const Slab& slab) {
+    return rule == Rule::kEnsemble ? listed(ensemble.refine(model, kernel, window, slab))
+                                   : edges_of(window, slab);
+  }
+
+  static std::vector<SlabEdge> listed(RoundsView rounds) {
     std::vector<SlabEdge> edges;
     for (uint32_t round = 0; round < rounds.rounds(); round++) {
       for (const EdgeIndex edge : rounds[round]) edges.push_back({round, edge});
@@ -122,7 +135,9 @@ class KernelTest : public testing::Test {
 
   /// Each window alone, and then all in one batch.
   void expect_reference(const Models& models, const std::vector<Window>& windows) {
+    const bool takes_ensemble = ++comparisons % ensemble_one_in == 0;
     for (const Rule rule : kRules) {
+      if (rule == Rule::kEnsemble && !takes_ensemble) continue;
       std::vector<std::optional<std::vector<SlabEdge>>> expected;
       for (const Window& window : windows) {
         expected.push_back(reference_slab(models[0].model(), rule, window.slab, window.defects));
@@ -140,7 +155,8 @@ class KernelTest : public testing::Test {
         for (const Window& window : windows) ASSERT_TRUE(kernel.add_window(window.slab, window.defects));
         ASSERT_EQ(kernel.run(model.half_passes(rule)), stuck == stuck_before);
         for (size_t i = 0; i < windows.size() && stuck == stuck_before; i++)
-          ASSERT_TRUE(edges_of(i, windows[i].slab) == expected[i]) << "window " << i << " of a batch";
+          ASSERT_TRUE(result_of(model, rule, i, windows[i].slab) == expected[i])
+              << "window " << i << " of a batch";
       }
     }
   }
@@ -175,6 +191,9 @@ class KernelTest : public testing::Test {
   }
 
   Kernel kernel;
+  Ensemble ensemble;
+  int ensemble_one_in = 1;  ///< Its reference takes up to a hundred times as long as the others.
+  int comparisons = 0;
   int explained = 0;
   int failed = 0;
   int stuck = 0;
@@ -183,6 +202,7 @@ class KernelTest : public testing::Test {
 };
 
 TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
+  ensemble_one_in = 2;
   for (uint64_t seed = 0; seed < 24 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -210,6 +230,7 @@ TEST_F(KernelTest, MatchesTheReferenceWhenNeighboursLieTooFarApartForThreeLoads)
 }
 
 TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
+  ensemble_one_in = 31;
   for (uint64_t seed = 0; seed < 200 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -242,6 +263,7 @@ TEST_F(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {
+  ensemble_one_in = 4;
   Random random(1);
   expect_reference_on_shots(toric_code_dem(6, 8, 0.02), 40, random);
   EXPECT_GT(failed, 10);
@@ -256,6 +278,7 @@ TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForThousandsOfTicks) {
+  ensemble_one_in = INT_MAX;
   Random random(3);
   constexpr Round kLength = 300;
   for (const std::string& dem : {toric_code_dem(3, kLength, 0.004), toric_code_dem(4, kLength, 0.02)}) {
@@ -313,6 +336,7 @@ TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceOnDamagedModelsThatStillPassValidation) {
+  ensemble_one_in = 11;
   Random random(8);
   int accepted = 0;
   for (int seed = 0; seed < 24 && !HasFailure(); seed++) {
@@ -364,6 +388,7 @@ TEST_F(KernelTest, DecodesAnEndlessShotPastRound2To32) {
 }
 
 TEST_F(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
+  ensemble_one_in = INT_MAX;
   Random random(4);
   const Models models = for_each_set(compile_model(surface_code_dem({.distance = 15}), "test"));
   for (const double chance : {1.0, 0.3, 0.02}) expect_reference(models, {kEndless, 7, 307}, chance, random);

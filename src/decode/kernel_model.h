@@ -9,6 +9,10 @@
 
 namespace seamgrid {
 
+namespace ensemble {
+class GraphCache;
+std::shared_ptr<GraphCache> empty_graph_cache();
+}  // namespace ensemble
 namespace kernel {
 struct Tables;
 }
@@ -40,6 +44,8 @@ class KernelModel {
   ByteView check_tables() const { return sections_[1]; }
   /// As `build_junction_tables` made them.
   ByteView junction_tables() const { return sections_[2]; }
+  /// The tables of the rule `ensemble`, which each process builds when it first needs them.
+  ensemble::GraphCache& ensemble_graphs() const { return *ensemble_graphs_; }
 
  private:
   Model model_;
@@ -47,6 +53,7 @@ class KernelModel {
   InstructionSet instructions_;
   std::array<ByteView, 3> sections_;
   std::array<std::vector<HalfPass>, kRules.size()> passes_;
+  std::shared_ptr<ensemble::GraphCache> ensemble_graphs_ = ensemble::empty_graph_cache();
 };
 
 }  // namespace seamgrid

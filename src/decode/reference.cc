@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "decode/reference/ensemble.h"
 #include "decode/reference/half_pass.h"
 #include "decode/reference/version1.h"
 
@@ -100,14 +101,21 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   const SlabGraph graph(model, slab);
   Results results(graph);
   results.replace(Part::kHeralds, edges_of_heralds(graph, defects));
+  reference::Reaches reaches;
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) { return guided_weight(graph, link, pass.guides, results); };
-    auto edges =
-        run_half_pass(graph, weigh, pass.strides(), defects_in(bit_of(pass.part), graph, defects), check_in);
+    std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
+    its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
+    auto edges = run_half_pass(graph, weigh, pass.strides(), defects_in(bit_of(pass.part), graph, defects),
+                               check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));
   }
-  return results.all();
+  std::vector<SlabEdge> all = results.all();
+  if (rule != Rule::kEnsemble) return all;
+  const reference::Edges refined =
+      reference::refine(model, slab, {all.begin(), all.end()}, reaches, check_in);
+  return std::vector(refined.begin(), refined.end());
 }
 
 }  // namespace seamgrid

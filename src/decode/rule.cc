@@ -13,7 +13,7 @@ std::vector<Part> turns_of(const PartTraits& parts, Rule rule) {
   if (rule == Rule::kPlain) return turns;
   if ((parts.observed & bit_of(Part::kFirst)) != 0) turns.push_back(Part::kFirst);
   if ((parts.tangled & bit_of(Part::kSecond)) != 0) turns.push_back(Part::kSecond);
-  for (int more = 0; rule == Rule::kAccurate && more < 2; more++)
+  for (int more = 0; rule != Rule::kCorrelated && more < 2; more++)
     turns.push_back(turns.back() == Part::kFirst ? Part::kSecond : Part::kFirst);
   return turns;
 }
@@ -21,7 +21,7 @@ std::vector<Part> turns_of(const PartTraits& parts, Rule rule) {
 }  // namespace
 
 std::string_view rule_name(Rule rule) {
-  constexpr std::array<std::string_view, kRules.size()> kNames{"plain", "correlated", "accurate"};
+  constexpr std::array<std::string_view, kRules.size()> kNames{"plain", "correlated", "accurate", "ensemble"};
   return kNames.at(static_cast<size_t>(rule));
 }
 
@@ -30,7 +30,7 @@ Rule parse_rule(std::string_view name) {
     const std::string_view known = rule_name(rule);
     if (name.size() == known.size() && strncasecmp(name.data(), known.data(), known.size()) == 0) return rule;
   }
-  throw Error(R"(unknown rule "{}": use "plain", "correlated" or "accurate")", name);
+  throw Error(R"(unknown rule "{}": use "plain", "correlated", "accurate" or "ensemble")", name);
 }
 
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule) {

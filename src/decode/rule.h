@@ -12,9 +12,9 @@
 namespace seamgrid {
 
 /// The decode rules of docs/rule.md. Streams store these numbers.
-enum class Rule : uint8_t { kPlain, kCorrelated, kAccurate };
+enum class Rule : uint8_t { kPlain, kCorrelated, kAccurate, kEnsemble };
 
-inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate};
+inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate, Rule::kEnsemble};
 constexpr Rule kDefaultRule = Rule::kCorrelated;
 
 /// That of error models. A stream records its own model's version. Any change to a rule's edges takes a new
@@ -23,8 +23,11 @@ constexpr uint32_t kRuleVersion = kModelVersion;
 
 constexpr bool has_rule(uint32_t version, Rule rule) {
   return version >= 1 && version <= kHighestModelVersion &&
-         rule <= (version == 1 ? Rule::kCorrelated : Rule::kAccurate);
+         rule <= (version == 1 ? Rule::kCorrelated : Rule::kEnsemble);
 }
+
+/// Whether several units can share a window. The trials of `ensemble` need all of it at once.
+constexpr bool suits_grids(Rule rule) { return rule != Rule::kEnsemble; }
 
 std::string_view rule_name(Rule rule);
 /// Ignores letter case. Throws `Error` for an unknown name.
@@ -47,7 +50,8 @@ struct HalfPass {
   Strides strides() const { return guides == 0 ? kUnguidedStrides : kGuidedStrides; }
 };
 
-/// The half-passes of a rule, in order. Each part that is present, but for the heralds, has one or more.
+/// The half-passes of a rule, in order; `ensemble` starts with those of `accurate`. Each part that is
+/// present, but for the heralds, has one or more.
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule);
 
 /// A detector with more neighbours in the model is a hub, which doesn't pair. The boundary is no neighbour.

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "decode/edge_sort.h"
+#include "decode/ensemble.h"
 #include "decode/junction.h"
 #include "decode/parity.h"
 #include "decode/ratios/clusters.h"
@@ -47,16 +48,17 @@ Round in_shot(Round round, Round shot_length) {
   return shot_length == kEndless || round < shot_length ? round : round % shot_length;
 }
 
-/// A result that has all rounds from the first.
+/// A result that has all rounds from `first`.
 class WholeEdges final : public WindowEdges {
  public:
-  explicit WholeEdges(RoundsView rounds) : rounds_(rounds) {}
+  explicit WholeEdges(RoundsView rounds, Round first = 0) : rounds_(rounds), first_(first) {}
   void append(Round begin, Round end, RoundLists& edges) override {
-    edges.add_rounds(rounds_.slice(begin, end - begin));
+    edges.add_rounds(rounds_.slice(begin - first_, end - begin));
   }
 
  private:
   RoundsView rounds_;
+  Round first_;
 };
 
 /// A window of a batch.
@@ -128,6 +130,8 @@ ListedEdges::ListedEdges(const Slab& window, std::span<const SlabEdge> edges) : 
 
 struct SegmentSteps::State {
   Kernel kernel;
+  std::optional<Ensemble> ensemble;
+  bool feeds_ensemble = false;
   ratios::Clusters clusters;
   RoundLists by_ratios;
   SyndromeCheck check;
@@ -179,6 +183,17 @@ struct SegmentSteps::State {
       added++;
     }
     return added;
+  }
+
+  /// The batch's half-passes. False if one is stuck.
+  bool run(const KernelModel& model, Rule rule, std::function<bool()> is_hopeless) {
+    feeds_ensemble = rule == Rule::kEnsemble;
+    if (feeds_ensemble && !ensemble) {
+      kernel.observe([this, &fed = ensemble.emplace()](const HalfPass& pass, const kernel::State& state) {
+        if (feeds_ensemble) fed.observe(pass, state);
+      });
+    }
+    return kernel.run(model.half_passes(rule), usual_check_table(model), std::move(is_hopeless));
   }
 
   bool is_bound_to_stick(const Model& model, const SegmentInput& input) {
@@ -247,11 +262,15 @@ void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const S
         return state_->is_bound_to_stick(model.model(), input);
       });
     };
-    if (added != 0 &&
-        kernel().run(model.half_passes(rule), usual_check_table(model), std::ref(is_hopeless))) {
+    if (added != 0 && state_->run(model, rule, std::ref(is_hopeless))) {
       for (size_t window = 0; window < added; window++) {
-        KernelEdges edges(kernel(), window);
-        take(&edges);
+        if (const Slab& slab = left[window].segment.window; rule == Rule::kEnsemble) {
+          WholeEdges edges(state_->ensemble->refine(model, kernel(), window, slab), slab.begin);
+          take(&edges);
+        } else {
+          KernelEdges edges(kernel(), window);
+          take(&edges);
+        }
       }
       continue;
     }

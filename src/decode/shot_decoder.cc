@@ -183,7 +183,8 @@ bool ShotDecoder::takes_flat(Round shot_length) {
   State& state = *state_;
   if (std::exchange(state.flat_length, shot_length) != shot_length) {
     state.flat.reset();
-    if (FlatShots::suit(state.kernel_model, shot_length)) state.flat.emplace(state.kernel_model, shot_length);
+    if (state.rule != Rule::kEnsemble && FlatShots::suit(state.kernel_model, shot_length))
+      state.flat.emplace(state.kernel_model, shot_length);
   }
   return state.flat.has_value();
 }

@@ -99,7 +99,7 @@ TEST(ShotDecoder, PredictsFlatShotsAndShotsOfSeveralWindowsTogetherAsTheReferenc
     for (const Rule rule : kRules) {
       ShotDecoder decoder(model, rule);
       for (const Round length : {noisy.model.source_length(), noisy.model.source_length() + 12}) {
-        EXPECT_EQ(decoder.takes_flat(length), windowing.core == 0);
+        EXPECT_EQ(decoder.takes_flat(length), windowing.core == 0 && rule != Rule::kEnsemble);
         EXPECT_GE(decoder.shots_together(length), 2);
         RoundLists all;
         std::vector<uint64_t> expected(kShots);

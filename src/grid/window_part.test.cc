@@ -97,6 +97,7 @@ class GridTest : public testing::Test {
     GridCounts counts;
     std::map<Rule, std::optional<std::vector<SlabEdge>>> expected;
     for (const Rule rule : kRules) {
+      if (!suits_grids(rule)) continue;
       expected[rule] = reference_slab(model_->model(), rule, slab, defects);
       if (expected[rule] && is_stuck(rule, slab, defects)) expected[rule].reset();
       const auto run = [&](const GridShape& shape, GridProtocol protocol) {

@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "catalog/job_plans.h"
+#include "catalog/known_rules.h"
 #include "catalog/record.h"
 #include "control/disk_room.h"
 #include "job/curves.h"
@@ -12,6 +13,7 @@
 #include "job/job_files.h"
 #include "job/job_plan.h"
 #include "job/policy.h"
+#include "pool/planner.h"
 #include "sweep/results/display.h"
 #include "sweep/sweep.h"
 #include "sweep/unlogged.h"
@@ -46,9 +48,14 @@ void check_disks(const ClusterStatus& status, uint64_t bytes) {
 
 double cores_for(const std::vector<PreparedEntry>& logged) {
   double rounds_per_s = 0;
-  for (const PreparedEntry& prepared : logged)
+  double for_slower_rules = 0;
+  for (const PreparedEntry& prepared : logged) {
     rounds_per_s += prepared.entry.count * prepared.entry.rate.value_or(0);
-  return JobPolicy::kSecondsPerDefect * clocked_defects_per_s(logged) +
+    const Duration more =
+        defect_cost(std::max(prepared.entry.rule, kDefaultRule)) - defect_cost(kDefaultRule);
+    for_slower_rules += to_seconds(more) * clocked_defects_per_s({prepared});
+  }
+  return for_slower_rules + JobPolicy::kSecondsPerDefect * clocked_defects_per_s(logged) +
          JobPolicy::kSecondsPerRound * rounds_per_s;
 }
 
@@ -81,6 +88,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   const Workload workload = read_workload(file, changes);
   check_name("workload's name", workload.name);
   const ClusterStatus before = cluster.status();
+  for (const StreamEntry& entry : workload.entries)
+    check_cluster_knows_rule(before.catalog.version, static_cast<uint8_t>(entry.rule));
   const Caller caller = caller_at(before);
   const std::string owner = extended.empty() ? caller.user : JobClient(cluster).find(extended).owner;
 

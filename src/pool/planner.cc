@@ -35,7 +35,9 @@ double boxes_of(Duration box, Duration cost, const PoolLoad& pool) {
 }  // namespace
 
 Duration defect_cost(Rule rule) {
-  return std::chrono::nanoseconds(rule == Rule::kPlain ? 30 : rule == Rule::kCorrelated ? 40 : 70);
+  // That of `ensemble` is for a noisy seam. Where few windows need trials, it takes a fifth of that.
+  constexpr std::array<int, kRules.size()> kNanoseconds{30, 40, 70, 600};
+  return std::chrono::nanoseconds(kNanoseconds.at(static_cast<size_t>(rule)));
 }
 
 Duration defect_cost(const Model& model, Rule rule) {
@@ -112,6 +114,7 @@ GridShape Planner::quickest(Rule rule, double defects, uint32_t units) const {
            kDefectsForEachBox * (shape.units() - 1);
   };
   GridShape best;
+  if (!suits_grids(rule)) return best;
   // Parting the graph costs least, so it comes first.
   const uint32_t x = rule == Rule::kPlain && plain_has_two_chains_ && units > 1 ? 2 : 1;
   for (uint32_t t = 1; t <= most_slices_ && x * t <= units; t++) {

@@ -23,7 +23,8 @@ class HalfPassRun {
     place_[graph.boundary()] = 1;
   }
 
-  std::optional<std::vector<SlabEdge>> run(Strides strides, std::span<const Vertex> defects) && {
+  std::optional<std::vector<SlabEdge>> run(Strides strides, std::span<const Vertex> defects,
+                                           std::span<int64_t> reaches) && {
     for (const Vertex v : defects)
       meet(v, State::kUnpaired).is_hub = graph_.neighbours(v) > kMaxPairingNeighbours;
     for (uint32_t pairing = 0; pairing < kPairings; pairing++) pair(defects);
@@ -34,6 +35,7 @@ class HalfPassRun {
     for (int64_t stride = strides.first; grow(stride); stride = strides.later) {
       if (!fill() && tick_ > kLastWaitingTick && !skip_quiet_strides(strides.later)) return std::nullopt;
     }
+    for (size_t i = 1; i < met_.size() && !reaches.empty(); i++) reaches[met_[i].vertex] = met_[i].reach;
     std::ranges::sort(couples_);
     std::vector<SlabEdge> result;
     std::ranges::set_symmetric_difference(std::move(forest_).peel(), couples_, std::back_inserter(result));
@@ -183,8 +185,9 @@ class HalfPassRun {
 
 std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
                                                    Strides strides, std::span<const Vertex> defects,
-                                                   const std::function<void()>& check_in) {
-  return HalfPassRun(graph, weigh, check_in).run(strides, defects);
+                                                   const std::function<void()>& check_in,
+                                                   std::span<int64_t> reaches) {
+  return HalfPassRun(graph, weigh, check_in).run(strides, defects, reaches);
 }
 
 }  // namespace seamgrid::reference

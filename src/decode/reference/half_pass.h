@@ -12,9 +12,11 @@ namespace seamgrid::reference {
 using Weigh = std::function<int64_t(const Link&)>;
 
 /// Pairs, grows and peels, as "A half-pass" of docs/rule.md says. Gives sorted edges, or nothing if a cluster
-/// can't finish. `check_in` is called now and then, and may throw.
+/// can't finish. `check_in` is called now and then, and may throw. Unless `reaches` is empty, it gets the
+/// last reach of each vertex that has one, which for a sleeper is its limit.
 std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
                                                    Strides strides, std::span<const Vertex> defects,
-                                                   const std::function<void()>& check_in = {});
+                                                   const std::function<void()>& check_in = {},
+                                                   std::span<int64_t> reaches = {});
 
 }  // namespace seamgrid::reference

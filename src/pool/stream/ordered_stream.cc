@@ -104,6 +104,7 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
   };
   entry(number).task = std::make_shared<Task>(
       Task{.source = source_, .work = std::move(work), .cost = cost, .on_result = on_result});
+  entry(number).task->needs_one_unit = !suits_grids(source_->options.rule);
   scheduler_.submit(entry(number).task, loop_.now());
 }
 
@@ -114,8 +115,8 @@ void OrderedStream::on_job(uint64_t number, TaskResult result) {
   const Duration warm = std::max(result.cpu - result.cold, std::min(result.cpu, done.cost));
   // Nor may a window that ran whole make the next look too long for a grid.
   const DecodeOptions& options = source_->options;
-  const bool may_be_cut =
-      result.units > 1 || (!options.background && !options.grid && scheduler_.units() > 1);
+  const bool may_be_cut = result.units > 1 || (!options.background && !options.grid &&
+                                               suits_grids(options.rule) && scheduler_.units() > 1);
   const double seconds =
       to_seconds(warm) / (may_be_cut ? source_->model->planner().relative_work(result.units) : 1);
   seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);

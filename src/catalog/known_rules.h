@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/error.h"
+#include "catalog/cluster_version.h"
+
+namespace seamgrid {
+
+/// Throws `Error` unless every node of a cluster of this version can decode by the `Rule` with this number.
+inline void check_cluster_knows_rule(ClusterVersion version, uint8_t rule) {
+  constexpr uint8_t kEnsemble = 3;
+  if (rule == kEnsemble && version < ClusterVersion::k4)
+    throw Error(R"(the cluster takes the rule "ensemble" only once all its nodes are upgraded)");
+}
+
+}  // namespace seamgrid

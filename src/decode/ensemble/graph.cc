@@ -1,0 +1,203 @@
+#include "decode/ensemble/graph.h"
+
+#include <bit>
+#include <map>
+
+#include "decode/ensemble/policy.h"
+#include "decode/kernel/tables.h"
+#include "model/graph/buckets.h"
+
+namespace seamgrid::ensemble {
+namespace {
+
+class FactsBuilder {
+ public:
+  FactsBuilder(const Graph& graph, const Slab& slab, int64_t round, RoundFacts& facts)
+      : graph_(graph), slab_(slab), round_(round), facts_(facts) {}
+
+  void build() {
+    for (EdgeIndex e = 0; e < own_.first_absent(); e++) {
+      for_each_partner(round_, e, [&](const RoundFacts::Partner& partner, const Edge& its) {
+        (its.part == Part::kHeralds ? facts_.heralds : facts_.partners).items.push_back(partner);
+      });
+      facts_.partners.end_list();
+      facts_.heralds.end_list();
+    }
+    add_offers();
+    add_nearby();
+    add_places();
+    for (const Part part : {Part::kFirst, Part::kSecond}) {
+      facts_.keys[index_of(part)].resize(size_t{tables_of(round_).layers} * tables_.layer_size());
+      if (slab_.begin + round_ != 0) add_keys(round_ - 1, index_of(part));
+      add_keys(round_, index_of(part));
+    }
+  }
+
+ private:
+  const kernel::RoundTables& tables_of(int64_t round) const {
+    return tables_.round(slab_.begin + round, slab_.shot_length);
+  }
+
+  /// Heralds that back the edge are among them.
+  void for_each_partner(int64_t round, EdgeIndex e, const auto& visit) const {
+    const Edge& edge = kinds_[round].edges[e];
+    if (edge.part == Part::kHeralds || !kinds_.is_inner(round, e)) return;
+    for (const Backer& backer : kinds_[round].backers_of(e)) {
+      const int64_t other = round + backer.round_offset;
+      if (!kinds_.is_inner(other, backer.edge) || (other == round && backer.edge == e)) continue;
+      const Edge& its = kinds_[other].edges[backer.edge];
+      const int offer = backer.offer;
+      if (its.part == Part::kHeralds) {
+        visit({backer.edge, backer.round_offset, offer}, its);
+        continue;
+      }
+      const auto place_of = [](const Backer& b) { return std::pair(+b.round_offset, b.edge); };
+      for (const Backer& back : std::ranges::equal_range(kinds_[other].backers_of(backer.edge),
+                                                         std::pair(-backer.round_offset, e), {}, place_of))
+        visit({backer.edge, backer.round_offset, edge.weight + its.weight + offer + back.offer}, its);
+    }
+  }
+
+  void add_offers() {
+    const int64_t reach = graph_.model.model().backer_reach();
+    Buckets<RoundFacts::Offer> offers(own_.first_absent(), [&](const auto& add) {
+      for (int64_t r = std::max<int64_t>(round_ - reach, 0); r <= round_ + reach && r < kinds_.rounds();
+           r++) {
+        for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
+          const Part part = kinds_[r].edges[e].part;
+          if (!lattice_.has(part) || !kinds_.is_inner(r, e)) continue;
+          const uint32_t slot = lattice_.slot(r, e) - lattice_.first_slot(round_);
+          if (r == round_) add(e, {slot, 0});
+          for (const Backer& backer : kinds_[r].backers_of(e)) {
+            if (r + backer.round_offset == round_ &&
+                (graph_.guides[index_of(part)] & bit_of(own_.edges[backer.edge].part)) != 0)
+              add(backer.edge, {slot, static_cast<Weight>(backer.offer)});
+          }
+        }
+      }
+    });
+    facts_.offers = {std::move(offers.items), std::move(offers.starts)};
+  }
+
+  RoundFacts::Nearby nearby(int64_t round, DetectorIndex detector) const {
+    return {lattice_.cell(round, detector) - lattice_.first_cell(round_),
+            static_cast<int32_t>(round - round_)};
+  }
+
+  void add_nearby() {
+    std::vector<std::vector<RoundFacts::Nearby>> lists(own_.detectors);
+    for (int64_t r = std::max<int64_t>(round_ - 1, 0); r <= round_; r++) {
+      for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
+        for_each_end(r, kinds_[r].edges[e], [&](int64_t its_round, DetectorIndex end) {
+          if (its_round != round_) return;
+          for_each_partner(r, e, [&](const RoundFacts::Partner& partner, const Edge& its) {
+            if (!lattice_.has(its.part)) return;
+            for_each_end(r + partner.round, its,
+                         [&](int64_t round, DetectorIndex far) { lists[end].push_back(nearby(round, far)); });
+          });
+        });
+      }
+    }
+    for (DetectorIndex d = 0; d < own_.detectors; d++, facts_.nearby.end_list()) {
+      if (lattice_.has(own_.part_of(d))) lists[d].push_back(nearby(round_, d));
+      std::ranges::sort(lists[d]);
+      std::ranges::unique_copy(lists[d], std::back_inserter(facts_.nearby.items));
+    }
+  }
+
+  void add_places() {
+    const auto* const sites = tables_.at<uint32_t>(tables_of(round_).sites);
+    for (const DetectorIndex d : own_.detector_of) {
+      if (lattice_.has(own_.part_of(d)))
+        facts_.places[sites[d] & 3].push_back(
+            {(sites[d] & ((1U << tables_.site_bits) - 1)) >> 2, nearby(round_, d).cell});
+    }
+  }
+
+  const kernel::Shape& shape_at(const kernel::RoundTables& round, size_t part, uint32_t place) const {
+    if (tables_.is_uniform) return *tables_.at<kernel::Shape>(tables_.shapes[part]);
+    const uint32_t stencil = tables_.stencil_bytes == 2 ? tables_.at<uint16_t>(round.stencils[part])[place]
+                                                        : tables_.at<uint32_t>(round.stencils[part])[place];
+    return *tables_.at<kernel::Shape>(tables_.at<kernel::Offset>(tables_.shapes[part])[stencil]);
+  }
+
+  /// For the ends in this round of the edges of `round`, which is this one or the one before.
+  void add_keys(int64_t round, size_t part) {
+    const kernel::RoundTables& its = tables_of(round);
+    const uint32_t places = its.layers * tables_.layer_size();
+    std::vector<RowKeys>& keys = facts_.keys[part];
+    const auto set = [&](uint32_t name, uint16_t key) {
+      const uint32_t place = name / 16 - (round == round_ ? 0 : places);
+      if (place < keys.size()) keys[place][name % 16] = key;
+    };
+    for (uint32_t byte = 0; byte < places * tables_.plane_width(); byte++) {
+      const uint32_t number = tables_.at<uint32_t>(its.numbers[part])[byte];
+      for (uint32_t bits = number & 255, e = number >> 8; bits != 0; bits &= bits - 1, e++) {
+        const uint32_t bit = std::countr_zero(bits);
+        const uint32_t near = tables_.is_uniform ? 16 * byte + (bit == 0 ? 0 : 8 + bit) : 8 * byte + bit;
+        const uint32_t far = near / 16 * 16 + shape_at(its, part, near / 16).steps[near % 16];
+        const bool crosses = far / 16 >= places;
+        set(near, (key_of(e) & ~kKeyBits) | (crosses ? kToLaterRound : 0));
+        set(far, (key_of(e) & ~kKeyBits) | (crosses ? kToEarlierRound : 0));
+      }
+    }
+  }
+
+  const Graph& graph_;
+  const Slab& slab_;
+  const int64_t round_;
+  RoundFacts& facts_;
+  const SlabKinds& kinds_ = graph_.kinds;
+  const Lattice& lattice_ = graph_.lattice;
+  const RoundKind& own_ = kinds_[round_];
+  const kernel::Tables& tables_ = graph_.model.kernel_tables();
+};
+
+}  // namespace
+
+Graph::Graph(const KernelModel& its_model, const Slab& slab)
+    : model(its_model.model(), its_model.tables()),
+      kinds(model.model(), slab),
+      lattice(model.model(), kinds, model.instructions()),
+      trial_passes{trial_half_passes(model.model().parts(), 0), trial_half_passes(model.model().parts(), 2)} {
+  for (const HalfPass& pass : last_half_passes(model.model().parts()))
+    guides[index_of(pass.part)] = pass.guides;
+  // The partners of an edge from the round before have ends this far away.
+  const int64_t reach = model.model().backer_reach() + 1;
+  std::map<std::vector<const void*>, const RoundFacts*> by_neighbours;
+  for (int64_t r = 0; r < kinds.rounds(); r++) {
+    std::vector<const void*> neighbours{&model.kernel_tables().round(slab.begin + r, slab.shot_length)};
+    for (int64_t other = std::max<int64_t>(r - reach, -1); other <= std::min(r + reach, kinds.rounds());
+         other++)
+      neighbours.push_back(other == r         ? static_cast<const void*>(this)
+                           : kinds.has(other) ? &kinds[other]
+                                              : nullptr);
+    const RoundFacts*& known = by_neighbours[neighbours];
+    if (known == nullptr) {
+      FactsBuilder(*this, slab, r, distinct_facts.emplace_back()).build();
+      known = &distinct_facts.back();
+    }
+    facts.push_back(known);
+  }
+}
+
+std::shared_ptr<GraphCache> empty_graph_cache() { return std::make_shared<GraphCache>(); }
+
+std::shared_ptr<const Graph> GraphCache::find(const KernelModel& model, const Slab& slab) {
+  // A shot has a first, a usual and a last window, and more if the core is no multiple of the period.
+  constexpr size_t kMostGraphs = 16;
+  Key key(slab.rounds());
+  for (size_t r = 0; r < key.size(); r++)
+    key[r] = &model.kernel_tables().round(slab.begin + r, slab.shot_length);
+  const std::scoped_lock lock(mutex_);
+  const auto known = std::ranges::find(latest_, key, &decltype(latest_)::value_type::first);
+  if (known != latest_.end()) {
+    std::rotate(known, known + 1, latest_.end());
+  } else {
+    if (latest_.size() == kMostGraphs) latest_.erase(latest_.begin());
+    latest_.emplace_back(std::move(key), std::make_shared<Graph>(model, slab));
+  }
+  return latest_.back().second;
+}
+
+}  // namespace seamgrid::ensemble

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "decode/ensemble/graph.h"
+#include "decode/kernel.h"
+#include "decode/kernel/steps.h"
+
+namespace seamgrid {
+namespace ensemble {
+
+/// One layer of a batch, in one half-pass.
+struct NudgedLayer {
+  const RowKeys* keys;
+  uint16_t factor;  ///< Its trial's `Nudge::factor`.
+  uint16_t closed;  ///< kToEarlierRound and kToLaterRound, if those edges leave the trial's slab.
+};
+
+/// Rows that the kernel has just weighed.
+struct NudgedRows {
+  const uint32_t* positions;
+  const uint32_t* stencils;
+  const uint32_t* offsets;  ///< In `weights`.
+  size_t size;
+  const uint8_t* weights;
+  const uint8_t* start_weights;  ///< Add a stencil.
+  const NudgedLayer* layers;
+  const kernel::Tables* tables;
+  uint16_t most;  ///< `Nudge::most`.
+};
+
+/// Runs a region's trials on the kernel, with its step that weighs rows replaced. Two run in one batch, which
+/// fills the vectors better.
+class Trials : private kernel::Steps {
+ public:
+  /// `defects` has the rounds of `slab` from `first` on that the trials may use. `graph` must last.
+  void start(const Graph& graph, const Slab& slab, size_t first, RoundsView defects);
+  /// The next trial's edges, in those rounds.
+  const RoundLists& next();
+
+ private:
+  static void weigh_nudged(kernel::State& state, kernel::RowList& rows, size_t begin,
+                           const uint32_t* stencils);
+  void start_half_pass(const kernel::State& state);
+
+  Kernel kernel_;
+  decltype(weigh) weigh_plainly_ = nullptr;
+  const Graph* graph_ = nullptr;
+  size_t first_ = 0;
+  Slab window_;
+  int together_ = 1;  ///< Trials in a batch.
+  int trial_ = 0;
+  size_t half_pass_ = 0;
+  std::vector<NudgedLayer> layers_;
+  kernel::Buffer<kernel::Weights> nudged_;
+  size_t nudged_count_ = 0;
+  RoundLists edges_;
+};
+
+}  // namespace ensemble
+
+SG_DECLARE_FOR_EACH_INSTRUCTION_SET(void nudge_rows(const ensemble::NudgedRows& rows,
+                                                    kernel::Weights* nudged))
+
+}  // namespace seamgrid
