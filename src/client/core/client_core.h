@@ -15,7 +15,7 @@ class StreamEnd;
 class ClientCore {
  public:
   /// For `Links::flush`. A client with few streams has little to gather. See journal/packets-and-waits.md.
-  static constexpr Duration kLongestRest = std::chrono::milliseconds(4);
+  static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
   static constexpr Duration kRestPerOtherStream = std::chrono::microseconds(100);
 
   ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,

@@ -68,8 +68,8 @@ TEST_F(CoreTest, ALinksRoundTripIsItsShortestThoughPingsOverlap) {
 }
 
 TEST_F(CoreTest, ManyStreamsShareAWriteInEachRoundTripAndALoneOneWaitsForNone) {
-  for (const auto& [streams, most_writes, longest_wait] : {std::tuple(50U, 36U, 3ms), {1U, 1000U, 0ms}}) {
-    SimulatedCluster far(3, {}, 3ms);
+  for (const auto& [streams, most_writes, longest_wait] : {std::tuple(50U, 70U, 1500us), {1U, 1000U, 0us}}) {
+    SimulatedCluster far(3, {}, 1500us);
     std::deque<ProducerCore> producers;
     for (StreamId id = 1; id <= streams; id++)
       producers.emplace_back(far.core, StreamRecord{.id = id, .replicas = {0, 1, 2}, .placement = id}, [] {});

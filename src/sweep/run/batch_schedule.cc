@@ -13,8 +13,9 @@ constexpr double kLargestBatchDefects = 192 << 10;
 constexpr Round kLargestBatchRounds = 8192;
 /// A batch that has been overdue for this long when the clock stops is not sent.
 constexpr Duration kBacklog = std::chrono::milliseconds(500);
-/// With low latency, a larger window goes in parts, so that little is left to draw and save at its end.
-constexpr double kPartDefects = 8 << 10;
+/// A larger window goes in parts, so that little is left to draw, send and save at its end.
+constexpr double kPartDefects = 32 << 10;
+constexpr double kPartDefectsForLowLatency = 8 << 10;
 constexpr Duration kShortestPart = std::chrono::microseconds(300);
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 /// A window that waits because its stream lags looks this often whether that is still so.
@@ -146,10 +147,12 @@ Round BatchSchedule::window_end_after(Round round) const {
 
 Duration BatchSchedule::linger() const { return plan_.entry.low_latency ? Duration() : kLinger; }
 
+Duration BatchSchedule::shortest_part() const { return std::max(linger(), kShortestPart); }
+
 Round BatchSchedule::largest_part() const {
-  if (!plan_.entry.low_latency) return largest_batch_;
-  const auto in_shortest = static_cast<Round>(plan_.entry.rate.value_or(0) * to_seconds(kShortestPart));
-  return std::min(std::max(rounds_with(kPartDefects, *plan_.device), in_shortest), largest_batch_);
+  const double defects = plan_.entry.low_latency ? kPartDefectsForLowLatency : kPartDefects;
+  const auto in_shortest = static_cast<Round>(plan_.entry.rate.value_or(0) * to_seconds(shortest_part()));
+  return std::min(std::max(rounds_with(defects, *plan_.device), in_shortest), largest_batch_);
 }
 
 Duration BatchSchedule::lag(Time now, Round delivered) const {
@@ -177,7 +180,7 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     gather_until = clock_->due_by(clock_->due(end - 1) + std::max(paced, linger()));
     if (paced <= linger()) gather_until = std::min(gather_until, next_ + small_batch_);
     gather_until = std::max(gather_until, due);
-    if (plan_.entry.low_latency && paced <= kShortestPart) {
+    if (paced <= shortest_part()) {
       const Round parts = (end - next_ - 1) / largest_part() + 1;
       if (parts > 1) most = std::min(most, std::max(due, next_ + (end - next_) / parts));
     }

@@ -10,8 +10,9 @@ namespace seamgrid {
 /// Decides which rounds of a stream go in each batch, when that is due, and where the stream ends. It is told
 /// the time.
 ///
-/// No correction can be made before the last round of a window, so batches end there and go at once. Only
-/// windows too small to pay for a message wait for the next ones, and those of a stream that lags.
+/// No correction can be made before the last round of a window, so batches end there and go at once, with the
+/// earlier parts of a large window ahead of them. Only windows too small to pay for a message wait for the
+/// next ones, and those of a stream that lags.
 class BatchSchedule {
  public:
   /// How long a small window may wait for others.
@@ -59,7 +60,8 @@ class BatchSchedule {
   void plan_end();
   Round window_end_after(Round round) const;
   Duration linger() const;
-  /// Of a window, in rounds.
+  // Of a window.
+  Duration shortest_part() const;
   Round largest_part() const;
   /// For how long the correction of round `delivered` has been owed.
   Duration lag(Time now, Round delivered) const;

@@ -102,15 +102,17 @@ TEST(BatchSchedule, WithLowLatencySendsEachSmallWindowAtOnceUnlessItLags) {
   EXPECT_GT(lagging.next_due(at(0.01), 0), at(0.011));
 }
 
-TEST(BatchSchedule, WithLowLatencySendsALargeWindowInEvenParts) {
-  StreamPlan plan = small_plan(10, 1000);
-  plan.entry.low_latency = true;
-  const auto noisy = std::make_shared<Device>(*plan.device);
-  noisy->peak_defects = 2000;
-  plan.device = noisy;
-  std::vector<Round> ends;
-  for (const Claim& claim : all_claims(plan, at(0.02))) ends.push_back(claim.end());
-  EXPECT_EQ(ends, (std::vector<Round>{3, 6, 10, 13, 16, 20}));
+TEST(BatchSchedule, SendsALargeWindowInEvenParts) {
+  for (const bool low_latency : {false, true}) {
+    StreamPlan plan = small_plan(10, 100);
+    plan.entry.low_latency = low_latency;
+    const auto noisy = std::make_shared<Device>(*plan.device);
+    noisy->peak_defects = low_latency ? 2000 : 8000;
+    plan.device = noisy;
+    std::vector<Round> ends;
+    for (const Claim& claim : all_claims(plan, at(0.2))) ends.push_back(claim.end());
+    EXPECT_EQ(ends, (std::vector<Round>{3, 6, 10, 13, 16, 20}));
+  }
 }
 
 TEST(BatchSchedule, SlowRoundsDoNotWaitForTheirWindow) {
