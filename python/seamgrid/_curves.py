@@ -111,7 +111,13 @@ def with_one_distance(points: Sequence[Point]) -> list[Point]:
 def rivals(points: Iterable[Point]) -> list[list[Point]]:
     """Groups of points that have one decoder and the same settings, but different circuits."""
     alike = grouped(points, lambda point: (point.decoder, *sorted(point.settings.items()))).values()
-    return [group for group in alike if len({point.circuit for point in group}) > 1]
+    # A built-in circuit goes by its `strong_id`, which differs between its count and its estimate.
+    comparable = [
+        part
+        for group in alike
+        for part in grouped(group, lambda point: bool(point.runs) and "file" not in point.metadata).values()
+    ]
+    return [group for group in comparable if len({point.circuit for point in group}) > 1]
 
 
 def _with_sets_of_files(family: list[Point]) -> list[Point]:

@@ -8,11 +8,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from seamgrid._points import Point, grouped
+from seamgrid._points import Z_95, Point, grouped
 
 Floats = NDArray[np.float64]
 
-Z_95 = 1.959964
 # With fewer errors, the logarithm of a rate is far from normal.
 _LEAST_ERRORS = 10
 # A polynomial holds only near the crossing, so each curve gives it this many points on either side.
@@ -57,6 +56,7 @@ class Threshold:
     noise: Interval
     distances: list[float]
     misfit: Misfit
+    uses_estimates: bool
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ def _curve(points: Sequence[Point], key: str) -> _Curve:
     rows = sorted(
         (math.log(point.metadata[key]), math.log(flips.value), math.log(flips.high / flips.low) / (2 * Z_95))
         for point in points
-        if point.errors >= _LEAST_ERRORS and point.metadata[key] > 0 and (flips := point.flips_per_shot())
+        if point.evidence >= _LEAST_ERRORS and point.metadata[key] > 0 and (flips := point.flips_per_shot())
     )
     return _Curve(*np.array(rows).reshape(-1, 3).T)
 
@@ -161,7 +161,7 @@ def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
     with suppress(Unsupported):
         inner, _ = _fit_crossing(curves.values(), rough, _POINTS_A_SIDE - 1)
         noise = Interval(noise.value, min(noise.low, inner.low), max(noise.high, inner.high))
-    return Threshold(noise, list(curves), misfit)
+    return Threshold(noise, list(curves), misfit, any(point.runs for point in points))
 
 
 @dataclass(frozen=True)
@@ -172,6 +172,7 @@ class Count:
     errors: float
     exposure: float
     module_distance: float
+    is_estimated: bool = False
 
 
 def measured(counts: Iterable[Count]) -> list[float]:
@@ -243,6 +244,10 @@ class Suppression:
         return self.law.misfit
 
     @property
+    def uses_estimates(self) -> bool:
+        return any(count.is_estimated for count in self.counts)
+
+    @property
     def is_below_threshold(self) -> bool:
         """Whether a larger distance surely makes fewer shots fail."""
         return self.law.factor.low > self.lengthening
@@ -254,11 +259,12 @@ def fit_suppression(points: Sequence[Point]) -> Suppression:
     for point in points:
         if not (rate := point.estimate(unit)) or point.rate.flag == "saturated":
             continue
-        errors = float(point.errors)
-        if errors >= 3 * _LEAST_ERRORS:  # The count that would be as precise, were no two flips to cancel.
+        errors = float(point.evidence)
+        # The count that would be as precise, were no two flips to cancel.
+        if point.errors >= 3 * _LEAST_ERRORS:
             errors = (2 * Z_95 / math.log(rate.high / rate.low)) ** 2
         exposure = errors / rate.value if errors else point.shots * ((unit == "round" and point.rounds) or 1)
-        counts.append(Count(point.code_distance, errors, exposure, point.metadata["d"]))
+        counts.append(Count(point.code_distance, errors, exposure, point.metadata["d"], bool(point.runs)))
     if len(measured(counts)) < 2:
         raise Unsupported(f"it takes two unsaturated distances, each with {_LEAST_ERRORS // 2} errors")
     law = fit_law(counts, power=0)

@@ -10,8 +10,12 @@ from pathlib import Path
 import sinter
 
 from seamgrid import _core
-from seamgrid._points import Point, grouped
+from seamgrid._points import Point, Runs, grouped
 from seamgrid._sources import Source, check_independent, read_source
+
+
+def _all_runs(points: Sequence[Point]) -> Runs | None:
+    return points[0].runs and sum((point.runs for point in points if point.runs), Runs(0, 0, 0))
 
 
 def _total(points: Sequence[Point]) -> Point:
@@ -24,6 +28,7 @@ def _total(points: Sequence[Point]) -> Point:
         errors=sum(point.errors for point in points),
         observable_errors=dict(by_observable),
         gap_counts=dict(sum((Counter(point.gap_counts) for point in points), Counter[str]())),
+        runs=_all_runs(points),
     )
 
 
@@ -32,7 +37,8 @@ def _experiment(point: Point) -> str:
     apart = ("user", "file", "noise_id") if "noise_id" in point.metadata else ("user",)
     metadata = {key: value for key, value in point.metadata.items() if key not in apart}
     return json.dumps(
-        [point.decoder, metadata, "noise_id" in point.metadata and point.circuit], sort_keys=True
+        [point.decoder, point.estimator, metadata, "noise_id" in point.metadata and point.circuit],
+        sort_keys=True,
     )
 
 
@@ -68,8 +74,13 @@ def read_points(paths: Sequence[Path]) -> list[Point]:
     rows: dict[str, sinter.TaskStats] = {}
     for row in _with_lengths(sources):
         rows[row.strong_id] = _added(rows[row.strong_id], row) if row.strong_id in rows else row
+    estimates = (point for source in sources for point in source.estimates.values())
+    pooled = [
+        replace(max(same, key=lambda point: len(point.decoder)), runs=_all_runs(same))
+        for same in grouped(estimates, lambda point: point.strong_id).values()
+    ]
     points = []
-    for alike in grouped(map(Point.from_row, rows.values()), _experiment).values():
+    for alike in grouped([*map(Point.from_row, rows.values()), *pooled], _experiment).values():
         # One user's rows of different ids are different tasks, however alike their metadata.
         distinct_users = len({point.metadata.get("user") for point in alike}) == len(alike)
         points += [_total(alike)] if len(alike) > 1 and distinct_users else alike

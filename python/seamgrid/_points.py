@@ -1,10 +1,11 @@
 """The points of sweeps' results."""
 
 import json
+import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, TypeGuard, TypeVar
 
@@ -14,6 +15,7 @@ from seamgrid import _core
 
 K = TypeVar("K")
 
+Z_95 = 1.959964
 # The decoders of results in format version 1, which guessed how many rounds a Stim file's shot has.
 _FIRST_RELEASE = ("seamgrid-plain", "seamgrid-correlated")
 # These say where a point came from, and are no setting of the experiment.
@@ -29,6 +31,18 @@ def _count(value: object) -> int | None:
     return value if isinstance(value, int) and 0 <= value < 2**63 else None
 
 
+@dataclass(frozen=True)
+class Runs:
+    """Independent estimates of one rate per shot, by splitting."""
+
+    count: int
+    total: float
+    norm: float  # The root of the sum of their squares.
+
+    def __add__(self, other: "Runs") -> "Runs":
+        return Runs(self.count + other.count, self.total + other.total, math.hypot(self.norm, other.norm))
+
+
 @dataclass(frozen=True, eq=False)
 class Point:
     decoder: str
@@ -40,6 +54,7 @@ class Point:
     gap_counts: dict[str, int] = field(default_factory=dict)
     strong_id: str = ""
     stands_beside_files: bool = False  # It is another program's row of a file that a sweep has run.
+    runs: Runs | None = None  # If its rate is estimated. It then has no shots.
 
     @staticmethod
     def from_row(row: sinter.TaskStats) -> "Point":
@@ -61,6 +76,26 @@ class Point:
         return Point(
             decoder, metadata, row.shots - row.discards, row.errors, by_observable, by_gap, row.strong_id
         )
+
+    @staticmethod
+    def from_estimate(stored: dict[str, Any]) -> "Point":
+        """From tallies.json. How a rate was found is no setting, so it shares a curve with counted ones."""
+        metadata = {key: value for key, value in stored["metadata"].items() if key != "estimator"}
+        split = stored["split"]
+        point = Point.from_row(sinter.TaskStats(stored["strong_id"], stored["decoder"], metadata))
+        return replace(point, runs=Runs(int(split["runs"]), float(split["sum"]), float(split["norm"])))
+
+    @property
+    def estimator(self) -> str:
+        return "splitting" if self.runs else "counting"
+
+    @property
+    def evidence(self) -> float:
+        """Its errors, or for an estimate, as many as would give a count its precision."""
+        rate = self.rate.per_shot
+        if not self.runs or rate.low == 0:
+            return self.errors
+        return (2 * Z_95 / max(math.log(rate.high / rate.low), 1e-6)) ** 2
 
     @property
     def rounds(self) -> int | None:
@@ -94,6 +129,8 @@ class Point:
 
     def _rate_with(self, rounds: int | None) -> _core.ErrorRate:
         observables = min(_count(self.metadata.get("observables")) or 1, 4096)
+        if self.runs:
+            return _core.split_rate(self.runs.count, self.runs.total, self.runs.norm, rounds, observables)
         counts = list(self.observable_errors.values())
         return _core.error_rate(self.shots, self.errors, counts, rounds, observables)
 

@@ -7,10 +7,12 @@ hold far beyond its distances. So an interval covers the fits with every plausib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
-from seamgrid._fits import Z_95, Count, Floats, Interval, Law, Suppression, Unsupported, fit_law, measured
+from seamgrid._fits import Count, Floats, Interval, Law, Suppression, Unsupported, fit_law, measured
+from seamgrid._points import Z_95
 
 # The least, the usual and the most. A shot of unknown length may have d rounds, or a fixed number.
 _POWERS = {"round": (-1.5, -0.5, 1.0), "shot": (-1.5, 0.5, 2.0)}
@@ -61,15 +63,14 @@ def _last_crossing(log_rates: Floats, wanted: float) -> float:
     return float(np.interp(wanted, log_rates[ends], _SEARCHED_DISTANCES[ends]))
 
 
-def _largest_alike(counts: Sequence[Count]) -> list[Count]:
-    """Those of the largest measured distances, and of any larger ones with fewer errors.
+def _by_parity(counts: Sequence[Count]) -> list[list[Count]]:
+    """Odd and even modules follow different laws, even where the code's distance is even for both."""
+    return [[count for count in counts if round(count.module_distance) % 2 == parity] for parity in (0, 1)]
 
-    Odd and even modules follow different laws, even where the code's distance is even for both.
-    """
-    by_parity = (
-        [count for count in counts if round(count.module_distance) % 2 == parity] for parity in (0, 1)
-    )
-    usable = [alike for alike in by_parity if len(measured(alike)) >= 2]
+
+def _largest_alike(counts: Sequence[Count]) -> list[Count]:
+    """Those of the largest measured distances, and of any larger ones with fewer errors."""
+    usable = [alike for alike in _by_parity(counts) if len(measured(alike)) >= 2]
     if not usable:
         raise Unsupported("too few distances")
     alike = max(usable, key=lambda alike: measured(alike)[-1])
@@ -88,7 +89,35 @@ def project(fit: Suppression) -> Projection:
             if fit.unit == "round" or count.errors <= _MOST_PER_SHOT * count.exposure
         ]
     )
-    least, usual, most = _POWERS[fit.unit]
+    return _fit_laws(counts, fit.unit)
+
+
+def interpolate(fit: Suppression, rate: float) -> Interval | None:
+    """The code's distance for a rate, from the two nearest that were measured on either side of it."""
+
+    def is_above(distance: float) -> bool:
+        here = [count for count in fit.counts if count.distance == distance]
+        return sum(count.errors for count in here) > rate * sum(count.exposure for count in here)
+
+    pairs = [
+        (near, far)
+        for alike in _by_parity(fit.counts)
+        for near, far in pairwise(measured(alike))
+        if is_above(near) and not any(is_above(d) for d in measured(alike) if d >= far)
+    ]
+    if not pairs:
+        return None
+    ends = min(pairs, key=lambda pair: pair[1] - pair[0])
+    try:
+        return _fit_laws([count for count in fit.counts if count.distance in ends], fit.unit).distance_for(
+            rate
+        )
+    except Unsupported:
+        return None
+
+
+def _fit_laws(counts: Sequence[Count], unit: str) -> Projection:
+    least, usual, most = _POWERS[unit]
     laws = {
         power: fit_law(counts, power) for power in np.arange(least, most + _POWER_STEP, _POWER_STEP).tolist()
     }

@@ -16,6 +16,7 @@ from typing import Any
 import sinter
 
 from seamgrid import _core
+from seamgrid._points import Point
 
 # A sweep's row has the shots of a run from the first number up to the second.
 _LABEL = re.compile(r"run:([^:]*):(\d+)-(\d+)")
@@ -33,6 +34,7 @@ class Source:
     runs: set[tuple[int, int]]  # A run's seed and its number fix the noise of each of its points.
     # Each file's `noise_id` with its length, and all else that its `strong_id` covers but the metadata.
     experiments: set[tuple[str, str]]
+    estimates: dict[str, Point]  # By `strong_id`. No row has them.
 
 
 def _read_rows(stats: Path, is_sweeps: bool) -> list[sinter.TaskStats]:
@@ -69,6 +71,11 @@ def read_source(path: Path) -> Source:
                 (point["metadata"]["noise_id"], point["experiment"])
                 for point in tallies.get("points", {}).values()
                 if point.get("experiment")
+            },
+            {
+                key: Point.from_estimate(point)
+                for key, point in tallies.get("points", {}).items()
+                if "split" in point
             },
         )
     except (ValueError, KeyError, TypeError, AttributeError, AssertionError, csv.Error) as error:
@@ -147,7 +154,8 @@ def check_independent(sources: Sequence[Source]) -> None:
     """Raises ValueError if they have any shots twice, or shots with the same noise."""
     for a, b in combinations(sources, 2):
         shared = sorted(a.rows.keys() & b.rows.keys())
-        if any(a.rows[key][0].decoder.startswith("seamgrid") for key in shared) and (runs := a.runs & b.runs):
+        is_ours = any(a.rows[key][0].decoder.startswith("seamgrid") for key in shared)
+        if (is_ours or a.estimates.keys() & b.estimates.keys()) and (runs := a.runs & b.runs):
             seed, number = min(runs)
             raise ValueError(
                 f"{a.path} and {b.path} both have run {number} with the seed {seed}, so their shots share "

@@ -22,7 +22,7 @@ from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, name
 from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
 from seamgrid._points import Point, is_numeric, sort_key, values_of
-from seamgrid._projection import project
+from seamgrid._projection import interpolate, project
 
 Fit = TypeVar("Fit", Threshold, Suppression)
 Drawn = TypeVar("Drawn")
@@ -143,24 +143,31 @@ def _cut_summary(cut: Cut) -> dict[str, Any]:
 
 
 def _basis_of(fit: Threshold | Suppression) -> dict[str, Any]:
-    return {"code_distances": fit.distances, **asdict(fit.misfit), "poor_fit": fit.misfit.is_poor}
+    return {
+        "code_distances": fit.distances,
+        **asdict(fit.misfit),
+        "poor_fit": fit.misfit.is_poor,
+        "uses_estimates": fit.uses_estimates,
+    }
 
 
 def _projection(fit: Suppression) -> dict[str, Any]:
+    measured = {rate: distance for rate in _TARGET_RATES if (distance := interpolate(fit, rate))}
     try:
         projection = project(fit)
-        return {
-            "projected_rates": [
-                {"code_distance": d, **asdict(projection.rate_at(d))}
-                for d in map(projection.further, _FURTHER)
-            ],
-            "needed_distances": [
-                {"rate": rate, **asdict(projection.distance_for(rate))} for rate in _TARGET_RATES
-            ],
-            "why_no_projection": None,
-        }
+        rates = {d: projection.rate_at(d) for d in map(projection.further, _FURTHER)}
+        needed = {rate: measured.get(rate) or projection.distance_for(rate) for rate in _TARGET_RATES}
+        why_not = None
     except Unsupported as reason:
-        return {"projected_rates": [], "needed_distances": [], "why_no_projection": str(reason)}
+        rates, needed, why_not = {}, measured, str(reason)
+    return {
+        "projected_rates": [{"code_distance": d, **asdict(rate)} for d, rate in rates.items()],
+        "needed_distances": [
+            {"rate": rate, **asdict(distance), "measured": rate in measured}
+            for rate, distance in needed.items()
+        ],
+        "why_no_projection": why_not,
+    }
 
 
 def _reading_order(point: Point) -> list[Any]:
@@ -176,6 +183,7 @@ def _point_summary(point: Point) -> dict[str, Any]:
         "decoder": point.decoder,
         "metadata": point.metadata,
         "code_distance": point.code_distance if is_numeric([point], "d") else None,
+        "estimator": point.estimator,
         "shots": point.shots,
         "errors": point.errors,
         "flag": point.rate.flag,
@@ -259,8 +267,13 @@ def _points_text(summary: dict[str, Any]) -> Iterator[str]:
     for point in points:
         rates = [_with_interval(point[key], ".2e") for key in ("per_shot", "per_round")]
         settings = [*(point["metadata"].get(key, "-") for key in keys), point["code_distance"] or "-"]
-        rows.append([*settings, point["decoder"], point["shots"], point["errors"], *rates, point["flag"]])
+        counts = [point["shots"], point["errors"]]
+        if point["estimator"] == "splitting":
+            counts, rates = ["-", "-"], [rate if rate == "-" else f"~{rate}" for rate in rates]
+        rows.append([*settings, point["decoder"], *counts, *rates, point["flag"]])
     yield from _table(rows)
+    if any(point["estimator"] == "splitting" for point in points):
+        yield "~ Estimated by splitting, and not counted."
 
 
 def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
@@ -272,13 +285,25 @@ def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
 
 def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
     def mark(fit: dict[str, Any]) -> str:
-        return str(fit["of"]) + (" [poor fit]" if fit["poor_fit"] else "")
+        marks = {"poor_fit": " [poor fit]", "uses_estimates": " [with estimates]"}
+        return str(fit["of"]) + "".join(text for key, text in marks.items() if fit[key])
+
+    def needed(fit: dict[str, Any]) -> str:
+        for distance in fit["needed_distances"]:
+            if distance["rate"] == _TARGET_RATES[-1]:
+                is_measured = distance["measured"]
+                return (
+                    _with_interval(distance, ".1f") + ", measured"
+                    if is_measured
+                    else _with_interval(distance, ".0f")
+                )
+        return str(fit["why_no_projection"])
 
     thresholds = [[f"{fit['x']} = {_with_interval(fit, '.4g')}", mark(fit)] for fit in summary["thresholds"]]
     factors = [
         [
             f"{_with_interval(fit, '.3g')} per {fit['per']}",
-            fit["why_no_projection"] or _with_interval(fit["needed_distances"][-1], ".0f"),
+            needed(fit),
             mark(fit),
         ]
         for fit in summary["suppression"]

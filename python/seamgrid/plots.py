@@ -67,10 +67,13 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
     if not rates:
         return
     # Users may repeat a setting. The line takes the best measured, and the others are dots.
-    best = [max(alike, key=lambda point: point.shots) for alike in grouped(rates, xs.get).values()]
-    others = [point for point in rates if point not in best and point.errors > 0]
-    measured = [point for point in best if point.errors > 0]
-    bounded = [point for point in best if point.errors == 0]
+    best = [
+        max(alike, key=lambda point: (point.evidence, point.shots))
+        for alike in grouped(rates, xs.get).values()
+    ]
+    others = [point for point in rates if point not in best and point.evidence > 0]
+    measured = [point for point in best if point.evidence > 0]
+    bounded = [point for point in best if point.evidence == 0]
     color = style["color"]
     axes.plot([xs[p] for p in others], [rates[p].value for p in others], ".", color=color, alpha=0.3)
     bars = [
@@ -79,6 +82,9 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
     ]
     ys = [rates[p].value for p in measured]
     axes.errorbar([xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=literal(label), **style)
+    if estimated := [point for point in measured + others if point.runs]:
+        hollow = {**style, "linestyle": "none", "markerfacecolor": "white", "markersize": 5, "zorder": 3}
+        axes.plot([xs[p] for p in estimated], [rates[p].value for p in estimated], **hollow)
     highs = [rates[p].high for p in bounded]
     axes.plot([xs[p] for p in bounded], highs, "v", color=color, fillstyle="none", markersize=7)
 
@@ -105,6 +111,8 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
         style = {"color": colors[label], "linestyle": line if is_numeric else "none", "marker": marker}
         shown = label if len(decoders) > 1 or not setting_of[label] else setting_of[label].removesuffix(", ")
         _draw_curve(axes, {point: xs[point] for point in curve}, unit, shown, **style)
+    if any(point.runs and point.estimate(unit) for point in points):
+        axes.plot([], [], "o", color="grey", markerfacecolor="white", label="estimated by splitting")
     title = ", ".join(filter(None, [panel.title, decoders[0] if len(decoders) == 1 else ""]))
     axes.set(
         xlabel=literal(_AXIS_LABELS.get(panel.x, panel.x)), ylabel=f"logical errors per {unit}", yscale="log"
@@ -164,7 +172,7 @@ def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
     if any(
         line.get_marker() == "." and np.size(line.get_xydata()) for axes in figure.axes for line in axes.lines
     ):
-        note += "\nFaint dots are the same setting from another user or file."
+        note += "\nFaint dots are the same setting from another user, file or estimator."
     for heading, counts in (("Left off", left_off), ("Only per shot", no_rounds)):
         if counts:
             note += (
@@ -216,7 +224,9 @@ def unshared(path: Path) -> Path:
 
 def draw_sweep(out: Path) -> None:
     """Writes both plots into a sweep's directory. One that is running or was killed has no timeline yet."""
-    points = [Point.from_row(reduce(add, rows)) for rows in read_source(out).rows.values()]
+    source = read_source(out)
+    points = [Point.from_row(reduce(add, rows)) for rows in source.rows.values()]
+    points += source.estimates.values()
     runs = json.loads((out / "run.json").read_bytes())["runs"]
     rates = error_rate_figure(runs[-1]["name"] if runs else "", points)
     rates.savefig(unshared(out / "error_rates.png"), dpi=130)

@@ -28,6 +28,12 @@ void bind_rates(nb::module_& module) {
             observables);
       },
       nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+  module.def(
+      "split_rate",
+      [](uint64_t runs, double sum, double norm, std::optional<Round> rounds, uint32_t observables) {
+        return split_rate({.runs = runs, .sum = sum, .norm = norm}, rounds, observables);
+      },
+      nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
   module.def("strong_id", [](const std::string& experiment, const std::string& metadata) {
     return strong_id_of(experiment, nlohmann::json::parse(metadata));
   });

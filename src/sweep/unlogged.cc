@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/error.h"
 #include "sweep/results/display.h"
 
 namespace seamgrid {
@@ -22,6 +23,15 @@ std::string progress_text(const RangeProgress& progress) {
                      progress.points_done, progress.counts.size(), progress.wrong);
 }
 
+std::string progress_text(const SplitProgress& progress) {
+  const double widest = std::ranges::max(progress.tallies, {}, &SplitTally::relative_error).relative_error();
+  return fmt::format("{} | {} runs of splitting | {} of {} estimates done{}", short_time(progress.seconds),
+                     short_count(progress.runs), progress.points_done, progress.tallies.size(),
+                     std::isinf(widest) ? "" : fmt::format(" | the widest is at {:.0f}%", 100 * widest));
+}
+
+bool is_split(const PreparedEntry& prepared) { return prepared.entry.estimator == Estimator::kSplitting; }
+
 }  // namespace
 
 bool needs_log(const PreparedEntry& prepared) {
@@ -34,7 +44,12 @@ bool needs_log(const PreparedEntry& prepared) {
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster) {
   std::set<std::string> logged;
   for (const PreparedEntry& entry : entries) {
-    if (has_cluster || needs_log(entry)) logged.insert(entry.point.strong_id);
+    if (is_split(entry) && needs_log(entry)) {
+      throw Error(
+          "splitting needs shots that end, with at most {} defects and rounds; give them fewer rounds",
+          short_count(kMostShotWork));
+    }
+    if ((has_cluster && !is_split(entry)) || needs_log(entry)) logged.insert(entry.point.strong_id);
   }
   EntriesByPath paths;
   for (const PreparedEntry& entry : entries)
@@ -51,9 +66,16 @@ ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
 std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {
   if (entries.unlogged.empty()) return describe(workload, entries.logged);
   std::set<std::string> points;
-  for (const PreparedEntry& entry : entries.unlogged) points.insert(entry.point.strong_id);
-  const std::string text =
-      fmt::format("{} without a clock, counted {}", counted(points.size(), "point"), where);
+  std::set<std::string> split;
+  for (const PreparedEntry& entry : entries.unlogged)
+    (is_split(entry) ? split : points).insert(entry.point.strong_id);
+  std::string text;
+  if (!points.empty())
+    text = fmt::format("{} without a clock, counted {}", counted(points.size(), "point"), where);
+  if (!split.empty()) {
+    text += fmt::format("{}{} estimated by splitting {}", text.empty() ? "" : ", and ",
+                        counted(split.size(), "point"), where);
+  }
   if (!entries.logged.empty()) return fmt::format("{} Also {}.", describe(workload, entries.logged), text);
   return fmt::format("{}: {}, {}.", workload.name, text, duration_text(workload));
 }
@@ -66,9 +88,20 @@ UnloggedCount::UnloggedCount(const std::vector<PreparedEntry>& entries, const Op
   std::map<std::string, size_t> index_of;
   for (const PreparedEntry& prepared : entries) {
     const auto& [entry, device, shot_length, point] = prepared;
-    const auto [index, is_new] = index_of.try_emplace(point.strong_id, points_.size());
+    const std::string name = fmt::format("the point {:.16}", point.strong_id);
+    const auto [index, is_new] =
+        index_of.try_emplace(point.strong_id, is_split(prepared) ? split_points_.size() : points_.size());
+    if (is_split(prepared)) {
+      if (is_new) {
+        split_points_.push_back(
+            {name, shots_of(prepared, identity), 1, tallies.points.at(point.strong_id).split});
+        split_ids_.push_back(point.strong_id);
+      }
+      double& least = split_points_[index->second].max_relative_error;
+      least = std::min(least, entry.max_relative_error);
+      continue;
+    }
     if (is_new) {
-      const std::string name = fmt::format("the point {:.16}", point.strong_id);
       points_.push_back({.name = name,
                          .source = shots_of(prepared, identity),
                          .earlier = tallies.points.at(point.strong_id).tally});
@@ -80,10 +113,19 @@ UnloggedCount::UnloggedCount(const std::vector<PreparedEntry>& entries, const Op
 }
 
 void UnloggedCount::start(RangeRun::Options options) {
+  if (!split_points_.empty()) split_run_.emplace(split_points_, options);
   if (!points_.empty()) run_.emplace(points_, std::move(options));
 }
 
+double UnloggedCount::cpu_seconds() const {
+  return (run_ ? run_->progress().cpu_seconds : 0) + (split_run_ ? split_run_->progress().cpu_seconds : 0);
+}
+
 void UnloggedCount::count() {
+  if (split_run_) {
+    const std::vector<SplitTally> splits = split_run_->progress().tallies;
+    for (size_t i = 0; i < splits.size(); ++i) recorder_.estimate(split_ids_[i], splits[i]);
+  }
   if (!run_) return;
   const std::vector<StreamCount> counts = run_->progress().counts;
   for (size_t i = 0; i < counts.size(); ++i)
@@ -91,7 +133,7 @@ void UnloggedCount::count() {
 }
 
 size_t UnloggedCount::finish(StatusLine& status) {
-  if (!run_) return 0;
+  if (!run_ && !split_run_) return 0;
   std::string failure;
   const auto save = [&] {
     try {
@@ -103,21 +145,34 @@ size_t UnloggedCount::finish(StatusLine& status) {
         spdlog::warn("the results can't be saved for now: {}", error.what());
     }
   };
-  for (double next_save = 0; !run_->wait(std::chrono::seconds(1));) {
-    const RangeProgress progress = run_->progress();
-    status.show(progress_text(progress));
-    if (progress.seconds < next_save) continue;
-    next_save = progress.seconds + std::min(progress.seconds / 60, kLongestUnsavedSeconds - 1);
-    save();
-  }
+  const auto wait_for = [&](auto& run) {
+    for (double next_save = 0; run && !run->wait(std::chrono::seconds(1));) {
+      const auto progress = run->progress();
+      status.show(progress_text(progress));
+      if (progress.seconds < next_save) continue;
+      next_save = progress.seconds + std::min(progress.seconds / 60, kLongestUnsavedSeconds - 1);
+      save();
+    }
+  };
+  wait_for(run_);
+  wait_for(split_run_);
   save();
   return failure.empty() ? points_.size() : 0;
 }
 
 void UnloggedCount::report(bool interrupted, nlohmann::ordered_json& report) const {
-  if (!run_) return;
-  report_unlogged(run_->progress(), report);
-  if (interrupted) report["interrupted"] = true;
+  if (run_) report_unlogged(run_->progress(), report);
+  if (split_run_) report_splitting(split_run_->progress(), report);
+  if (interrupted && (run_ || split_run_)) report["interrupted"] = true;
+}
+
+void report_splitting(const SplitProgress& outcome, nlohmann::ordered_json& report) {
+  report["splitting"] = {{"points", outcome.tallies.size()},
+                         {"seconds", outcome.seconds},
+                         {"runs", outcome.runs},
+                         {"decoded", outcome.decoded},
+                         {"cpu_seconds", outcome.cpu_seconds}};
+  for (const std::string& failure : outcome.failures) report.at("failures").push_back(failure);
 }
 
 void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report) {

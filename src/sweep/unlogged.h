@@ -1,11 +1,13 @@
 #pragma once
 
-// A sweep's points that need no cluster: choosing them, and recording and reporting what `RangeRun` counts.
+// A sweep's points that need no cluster: choosing them, and recording and reporting what `RangeRun` counts
+// and `SplitRun` estimates.
 
 #include "sweep/plan.h"
 #include "sweep/ranges/range_run.h"
 #include "sweep/results/recorder.h"
 #include "sweep/results/status_line.h"
+#include "sweep/splitting/split_run.h"
 
 namespace seamgrid {
 
@@ -18,6 +20,7 @@ struct EntriesByPath {
 /// False if it has no clock and no times, doesn't ask to be logged, and a shot fits in a thread's memory.
 bool needs_log(const PreparedEntry& prepared);
 /// A point is unlogged if the sweep has no cluster of the user's, and none of its entries needs the log.
+/// One that is split always is.
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster);
 
 /// The shots of an unlogged entry's point.
@@ -29,6 +32,8 @@ std::string describe(const Workload& workload, const EntriesByPath& entries,
 
 /// Adds the key `unlogged` to a run's report, and what went wrong to its `wrong` and `failures`.
 void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report);
+/// The same for the key `splitting`.
+void report_splitting(const SplitProgress& outcome, nlohmann::ordered_json& report);
 
 /// A run's unlogged points, of which there may be none. For one thread at a time.
 class UnloggedCount {
@@ -39,7 +44,7 @@ class UnloggedCount {
 
   void start(RangeRun::Options options);
   /// Once it has started, any thread may ask.
-  double cpu_seconds() const { return run_ ? run_->progress().cpu_seconds : 0; }
+  double cpu_seconds() const;
   /// Gives the recorder what has been counted so far.
   void count();
   /// Waits for the end, showing the progress and saving the tallies. Returns how many open streams may now be
@@ -53,6 +58,9 @@ class UnloggedCount {
   const size_t first_stream_;  ///< In the tallies' `open_streams`.
   std::vector<UnloggedPoint> points_;
   std::optional<RangeRun> run_;
+  std::vector<SplitPoint> split_points_;
+  std::vector<std::string> split_ids_;  ///< Their `strong_id`s.
+  std::optional<SplitRun> split_run_;
 };
 
 }  // namespace seamgrid

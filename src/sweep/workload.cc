@@ -4,12 +4,14 @@
 #include <strings.h>
 
 #include <charconv>
+#include <cmath>
 #include <regex>
 
 #include "base/error.h"
 #include "base/toml_table.h"
 #include "catalog/catalog.h"
 #include "sweep/metadata.h"
+#include "sweep/splitting/policy.h"
 
 namespace seamgrid {
 namespace {
@@ -249,8 +251,34 @@ StreamEntry read_timing(const TomlTable& table, double scale) {
   return entry;
 }
 
+void read_estimator(const TomlTable& table, StreamEntry& entry) {
+  constexpr double kLeastRelativeError = 1e-6;
+  const auto estimator = table.find("estimator");
+  const auto precision = table.find("max_relative_error");
+  if (!estimator || read_either(*estimator, "counting", "splitting") == "counting") {
+    if (!precision) return;
+    // The relative error of a count of n errors is below 1 / sqrt(n).
+    const double errors = std::ceil(std::pow(precision->number(kLeastRelativeError, 1), -2) - 1e-6);
+    std::optional<uint64_t>& max_errors = entry.stop_rules.max_errors;
+    max_errors = std::min<uint64_t>(errors, max_errors.value_or(UINT64_MAX));
+    return;
+  }
+  entry.estimator = Estimator::kSplitting;
+  if (precision)
+    entry.max_relative_error = precision->number(kLeastRelativeError, splitting::Policy::kMostRelativeError);
+  for (const char* key : {"max_shots", "max_errors"}) {
+    if (const auto value = table.find(key))
+      value->fail("can't go with splitting, which counts no shots; stop it by `max_relative_error`");
+  }
+  for (const char* key : {"rate", "start_s", "stop_s", "consumer_stall", "logged", "gaps"}) {
+    if (const auto value = table.find(key))
+      value->fail("can't go with splitting, which has no streams and counts no shots");
+  }
+}
+
 std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder, double scale) {
   std::vector<StreamEntry> entries{read_timing(table, scale)};
+  read_estimator(table, entries[0]);
   if (table.find("circuit") || table.find("dem")) {
     multiply_by_files(entries, table, folder);
   } else {
@@ -266,7 +294,8 @@ std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder
 bool stops_by_itself(const StreamEntry& entry) {
   const auto* circuit = std::get_if<ModularCircuit>(&entry.source);
   const bool has_shots = circuit == nullptr || circuit->shot_length != kEndless;
-  return entry.stop_s || (has_shots && (entry.stop_rules.max_shots || entry.stop_rules.max_errors));
+  return entry.stop_s || entry.max_relative_error != 0 ||
+         (has_shots && (entry.stop_rules.max_shots || entry.stop_rules.max_errors));
 }
 
 }  // namespace
@@ -287,17 +316,25 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
   const Path folder = std::filesystem::absolute(file).parent_path();
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
-    const TomlTable table = value.table({"user",     "count",   "distance", "modules",   "p_bulk",
-                                         "p_seam",   "basis",   "circuit",  "dem",       "rounds_per_shot",
-                                         "rate",     "start_s", "stop_s",   "max_shots", "max_errors",
-                                         "rule",     "core",    "buffer",   "burst",     "consumer_stall",
-                                         "metadata", "noise",   "seam",     "p_wait",    "logged",
-                                         "gaps"});
+    const TomlTable table = value.table({"user",       "count",
+                                         "distance",   "modules",
+                                         "p_bulk",     "p_seam",
+                                         "basis",      "circuit",
+                                         "dem",        "rounds_per_shot",
+                                         "rate",       "start_s",
+                                         "stop_s",     "max_shots",
+                                         "max_errors", "rule",
+                                         "core",       "buffer",
+                                         "burst",      "consumer_stall",
+                                         "metadata",   "noise",
+                                         "seam",       "p_wait",
+                                         "logged",     "gaps",
+                                         "estimator",  "max_relative_error"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(
             "these streams would never stop; give the workload `seconds`, or give them `stop_s`, or shots "
-            "that end and `max_shots` or `max_errors`");
+            "that end and `max_shots`, `max_errors` or `max_relative_error`");
       }
       streams += entry.count;
       if (streams > kMaxSweepStreams) {

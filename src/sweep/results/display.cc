@@ -25,6 +25,8 @@ std::string cell(const Json& value) {
   return value.is_string() ? text.substr(1, text.size() - 2) : text;
 }
 
+bool is_estimated(const Json& point) { return point.value("estimator", Json()) == "splitting"; }
+
 /// `unit` is "shot" or "round".
 std::string rate_cell(const Json& point, const std::string& unit) {
   const std::string key = "per_" + unit;
@@ -35,8 +37,8 @@ std::string rate_cell(const Json& point, const std::string& unit) {
   if (point.at(key).is_null()) return "-";
   const double high = point.at(key + "_high");
   if (flag == "no errors") return fmt::format("< {:.2e}", high);
-  return fmt::format("{:.2e} ({:.2e} to {:.2e})", point.at(key).get<double>(),
-                     point.at(key + "_low").get<double>(), high);
+  return fmt::format("{}{:.2e} ({:.2e} to {:.2e})", is_estimated(point) ? "~" : "",
+                     point.at(key).get<double>(), point.at(key + "_low").get<double>(), high);
 }
 
 /// Leaves out the columns that have nothing in them.
@@ -119,6 +121,14 @@ std::string unlogged_text(const Json& unlogged, bool interrupted) {
       short_count(number("reference_rounds")));
 }
 
+std::string splitting_text(const Json& splitting, bool interrupted) {
+  const auto number = [&](const char* key) { return splitting.at(key).get<double>(); };
+  return fmt::format(
+      "split    {} runs in {}{}, on {:.1f} cores; {} shots decoded, and their syndromes checked\n",
+      short_count(number("runs")), short_time(number("seconds")), interrupted ? ", until interrupted" : "",
+      number("cpu_seconds") / std::max(number("seconds"), 1e-3), short_count(number("decoded")));
+}
+
 }  // namespace
 
 std::string short_count(double count) {
@@ -146,17 +156,21 @@ std::string points_table(const Json& points) {
                  {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
   rows[0].emplace_back("time left");
   std::string notes;
+  const auto count_cell = [](const Json& point, const char* key) {
+    return is_estimated(point) ? "-" : cell(point.at(key));
+  };
   for (const Json& point : points) {
     Row& row = rows.emplace_back();
     for (const std::string& key : keys) row.push_back(cell(point.value(key, Json())));
     const bool superseded = point.at("superseded");
-    row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), cell(point.at("shots")),
-                           cell(point.at("errors")), rate_cell(point, "shot"), rate_cell(point, "round")});
+    row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), count_cell(point, "shots"),
+                           count_cell(point, "errors"), rate_cell(point, "shot"), rate_cell(point, "round")});
     const Json left = point.value("seconds_left", Json(0));
     row.push_back(left.is_null() ? "unknown" : left == 0 ? "-" : short_time(left));
     if (superseded)
       notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
   }
+  if (std::ranges::any_of(points, is_estimated)) notes += "~ Estimated by splitting, and not counted.\n";
   return aligned(rows) + notes;
 }
 
@@ -164,6 +178,7 @@ std::string report_text(const Json& report) {
   std::string text = points_table(report.at("points")) + '\n';
   if (report.at("streams") != 0) text += streams_text(report);
   if (report.contains("unlogged")) text += unlogged_text(report.at("unlogged"), report.at("interrupted"));
+  if (report.contains("splitting")) text += splitting_text(report.at("splitting"), report.at("interrupted"));
   const Json& failures = report.at("failures");
   if (!failures.empty())
     text += fmt::format("failed   {} streams or points, such as {}\n", failures.size(), cell(failures[0]));

@@ -140,8 +140,27 @@ ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t o
   return rate;
 }
 
+ErrorRate split_rate(const SplitTally& tally, std::optional<Round> rounds, uint32_t observables) {
+  using Flag = ErrorRate::Flag;
+  if (!tally.gives_estimate()) return {Flag::kTooFewRuns, {0, 0, 1}};
+  // Student's t, by its series. The runs are skewed, so their spread is as unsure as that of half as many.
+  const double freedom = static_cast<double>(tally.runs) / 2;
+  const double factor = std::exp((1.96 + 2.37 / freedom + 3.1 / freedom / freedom) * tally.relative_error());
+  const double mean = std::min(tally.sum / static_cast<double>(tally.runs), 1.0);
+  ErrorRate rate{Flag::kNone, {mean, mean / factor, std::min(mean * factor, 1.0)}};
+  const auto [value, low, high] = rate.per_shot;
+  if (high >= 0.5) return {Flag::kSaturated, rate.per_shot};
+  if (rounds.value_or(kEndless) == kEndless) return rate;
+  // Flips of several observables cancel less often than those of one, and perhaps never.
+  const double if_none_cancel = chance_of(hazard(low) / static_cast<double>(*rounds));
+  rate.per_round = {flip_per_round(value, *rounds),
+                    observables > 1 ? if_none_cancel : flip_per_round(low, *rounds),
+                    flip_per_round(high, *rounds)};
+  return rate;
+}
+
 std::string_view flag_name(ErrorRate::Flag flag) {
-  constexpr std::array kNames{"", "too few shots", "no errors", "endless", "saturated"};
+  constexpr std::array kNames{"", "too few shots", "no errors", "endless", "saturated", "too few runs"};
   return kNames.at(static_cast<size_t>(flag));
 }
 

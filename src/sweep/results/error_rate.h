@@ -5,6 +5,7 @@
 
 #include "model/model.h"
 #include "sweep/check/tally.h"
+#include "sweep/splitting/split_tally.h"
 
 namespace seamgrid {
 
@@ -19,10 +20,11 @@ struct ErrorRate {
   enum class Flag : uint8_t {
     kNone,
     kTooFewShots,
-    kNoErrors,   ///< Only the intervals' `high` means anything.
-    kEndless,    ///< One long shot tells nothing of a rate.
-    kSaturated,  ///< Some observable may be a coin's toss, which any rate per round above `low` would
-                 ///< explain.
+    kNoErrors,    ///< Only the intervals' `high` means anything.
+    kEndless,     ///< One long shot tells nothing of a rate.
+    kSaturated,   ///< Some observable may be a coin's toss, which any rate per round above `low` would
+                  ///< explain.
+    kTooFewRuns,  ///< Of splitting.
   };
   Flag flag = Flag::kNone;
   Estimate per_shot;
@@ -32,6 +34,8 @@ struct ErrorRate {
 
 /// `rounds` are those of a shot, or kEndless. journal/sweep-results.md derives the rate per round.
 ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t observables);
+/// The same from runs of splitting. The interval is from their spread.
+ErrorRate split_rate(const SplitTally& tally, std::optional<Round> rounds, uint32_t observables);
 std::string_view flag_name(ErrorRate::Flag flag);
 
 }  // namespace seamgrid

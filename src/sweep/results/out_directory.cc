@@ -111,7 +111,8 @@ nlohmann::ordered_json OutDirectory::read_runs() const {
 
 void OutDirectory::write_tallies_file(const std::string& name, const Tallies& tallies) const {
   nlohmann::json json = stored_form(tallies);
-  json["version"] = kTalliesVersion;
+  const auto is_estimated = [](const auto& point) { return point.second.is_estimated(); };
+  json["version"] = std::ranges::any_of(tallies.points, is_estimated) ? kEstimatesVersion : kTalliesVersion;
   write(name, json.dump() + '\n');
 }
 

@@ -36,6 +36,7 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
   if (entry.windows.core) metadata["core"] = *entry.windows.core;
   if (entry.windows.buffer) metadata["buffer"] = *entry.windows.buffer;
   if (device.model.observable_count() > 1) metadata["observables"] = device.model.observable_count();
+  if (entry.estimator == Estimator::kSplitting) metadata["estimator"] = "splitting";
   metadata.update(nlohmann::json::parse(entry.metadata));
   return metadata;
 }
@@ -70,11 +71,17 @@ std::string misdrawn_id_of(const SweepPoint& point, const Device& device, const 
 
 }  // namespace
 
+bool SweepPoint::is_estimated() const {
+  // Earlier releases let a user's metadata have that key.
+  return tally.shots == 0 && metadata.contains("estimator") && metadata["estimator"] == "splitting";
+}
+
 ErrorRate SweepPoint::rate() const {
   const nlohmann::json& rounds = metadata.at("rounds");
   const bool guessed = decoder == unversioned_decoder() && metadata.contains("file");
-  return error_rate(tally, rounds.is_null() || guessed ? std::nullopt : std::optional(rounds.get<Round>()),
-                    metadata.value("observables", 1U));
+  const auto length = rounds.is_null() || guessed ? std::nullopt : std::optional(rounds.get<Round>());
+  const uint32_t observables = metadata.value("observables", 1U);
+  return is_estimated() ? split_rate(split, length, observables) : error_rate(tally, length, observables);
 }
 
 SweepPoint SweepPoint::without_length() const {

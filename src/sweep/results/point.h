@@ -26,7 +26,11 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// The `strong_id` of the same entry under `Model::former`, if that decodes otherwise, or under
   /// `SourceFacts::misdrawn_noise_id`. It isn't stored.
   std::string replaces;
+  /// If its rate is estimated. Invariant: it then has no shots, and never shares its id with a point that
+  /// has.
+  SplitTally split;
 
+  bool is_estimated() const;
   /// The `decoder` of results in format version 1. Later ones add the rule's version.
   std::string unversioned_decoder() const { return "seamgrid-" + rule; }
   ErrorRate rate() const;

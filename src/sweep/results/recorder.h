@@ -17,7 +17,11 @@ class Recorder {
   Tallies& tallies() { return tallies_; }
   /// `stream` is one of the tallies' open streams. Counting the same again changes nothing.
   void count(OpenStream& stream, const StreamCount& count);
-  /// Whether that would take its point past the `max_shots` of all the entries that name it.
+  /// Replaces a point's runs of splitting with these, which include them.
+  void estimate(const std::string& strong_id, const SplitTally& split) {
+    tallies_.points.at(strong_id).split = split;
+  }
+  /// Whether counting would take its point past the `max_shots` of all the entries that name it.
   bool would_overshoot(const OpenStream& stream, const StreamCount& count) const;
   /// Saves the failed shots and then the tallies, so that no saved error lacks its shot. If it throws, a
   /// later call saves what is left.

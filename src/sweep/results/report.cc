@@ -131,13 +131,22 @@ Json points_json(const Tallies& tallies) {
                 {"decoder", point->decoder},
                 {"superseded", point->superseded},
                 {"strong_id", point->strong_id},
+                {"estimator", point->is_estimated() ? "splitting" : "counting"},
                 {"shots", point->tally.shots},
                 {"errors", point->tally.errors},
                 {"discards", point->tally.discards},
                 {"observable_errors", point->tally.observable_errors},
                 {"flag", flag_name(rate.flag)}});
-    add_estimate(row, "per_shot", rate.per_shot);
+    const bool has_none = rate.flag == ErrorRate::Flag::kTooFewRuns;
+    add_estimate(row, "per_shot", has_none ? std::nullopt : std::optional(rate.per_shot));
     add_estimate(row, "per_round", rate.per_round);
+    if (!point->is_estimated()) continue;
+    const SplitTally& split = point->split;
+    row["splitting"] = {{"runs", split.runs},
+                        {"trial_runs", split.finished - split.runs},
+                        {"relative_error", has_none ? Json() : Json(split.relative_error())},
+                        {"decoded", split.decoded},
+                        {"cpu_seconds", split.seconds}};
   }
   return json;
 }

@@ -49,10 +49,10 @@ nlohmann::ordered_json read_results_json(const Path& file, int version) {
 }
 
 StoredTallies::StoredTallies(const Path& file) try {
-  const nlohmann::json json = read_results_json(file, kTalliesVersion);
+  const nlohmann::json json = read_results_json(file, kEstimatesVersion);
   if (json.is_null()) return;
   tallies_ = tallies_from(json);
-  if (json.at("version") == kTalliesVersion) return;
+  if (json.at("version") >= kTalliesVersion) return;
   added_ = added_in(json);
   give_shots_to_first_run(read_results_json(file.parent_path() / kRunsFile, kResultsVersion)["runs"]);
 } catch (const nlohmann::json::exception& error) {

@@ -9,6 +9,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GapCount, shots, errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds, observable_errors, by_gap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded,
                                    experiment)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitTally, finished, size, is_sized, trials, runs, sum, norm, decoded,
+                                   seconds, run_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
@@ -88,6 +90,10 @@ bool Tallies::take_count(const RunIdentity& run, const Tallies& job) {
     OwnShots& runs = own[strong_id];
     const Tally had = sum_of(runs);
     SweepPoint& point = points[strong_id];
+    if (point.split.finished > counted.split.finished) {
+      has_more = true;
+      continue;
+    }
     const Tally others = std::exchange(point, counted).tally.since(had);
     if (had.shots > counted.tally.shots) {
       has_more = true;
@@ -130,7 +136,9 @@ void Tallies::add_points(const std::vector<SweepPoint>& added_points) {
   }
   for (const SweepPoint& point : current) {
     SweepPoint& kept = points[point.strong_id];
-    kept.tally = std::exchange(kept, point).tally;
+    SweepPoint earlier = std::exchange(kept, point);
+    kept.tally = std::move(earlier.tally);
+    kept.split = std::move(earlier.split);
   }
 }
 
@@ -138,7 +146,10 @@ bool Tallies::keep_further(const Tallies& other) {
   bool had_more = false;
   for (const auto& [strong_id, theirs] : other.points) {
     const auto [point, is_new] = points.try_emplace(strong_id, theirs);
-    if (!is_new && point->second.tally.shots >= theirs.tally.shots) continue;
+    if (!is_new && point->second.tally.shots >= theirs.tally.shots &&
+        point->second.split.finished >= theirs.split.finished)
+      continue;
+    point->second.split = theirs.split;
     point->second.tally = theirs.tally;
     had_more = true;
   }
@@ -173,13 +184,21 @@ void Tallies::forget(const std::vector<bool>& gone) {
   std::erase_if(open_runs, [&](const auto& run) { return !tags.contains(run.first); });
 }
 
-nlohmann::json stored_form(const Tallies& tallies) { return tallies; }
+nlohmann::json stored_form(const Tallies& tallies) {
+  nlohmann::json stored = tallies;
+  for (const auto& [strong_id, point] : tallies.points) {
+    if (point.is_estimated()) stored["points"][strong_id]["split"] = point.split;
+  }
+  return stored;
+}
 
 Tallies tallies_from(nlohmann::json stored) {
   if (stored.at("version") == 1) migrate_from_version_1(stored);
   for (nlohmann::json& point : stored.at("points")) point.emplace("experiment", "");
   if (stored.at("version") < kTalliesVersion) stored["own"] = nlohmann::json::object();
   auto tallies = stored.get<Tallies>();
+  for (auto& [strong_id, point] : tallies.points)
+    point.split = stored["points"][strong_id].value("split", SplitTally());
   std::set<std::string> open_points;
   for (const OpenStream& stream : tallies.open_streams) {
     // These throw if the stream names a run or a point that isn't there.
@@ -188,7 +207,8 @@ Tallies tallies_from(nlohmann::json stored) {
     open_points.insert(stream.strong_id);
   }
   std::erase_if(tallies.points, [&](const auto& point) {
-    return point.second.tally.shots == 0 && !open_points.contains(point.first);
+    return point.second.tally.shots == 0 && point.second.split.finished == 0 &&
+           !open_points.contains(point.first);
   });
   return tallies;
 }

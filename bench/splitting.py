@@ -1,0 +1,159 @@
+"""Checks splitting against counting and against exact sums, and times it. docs/splitting.md has the results.
+
+agreement   Points from 1e-5 to 1e-8 a round, both counted and split. --circuit adds your own files.
+coverage    How many of 100 independent 95% intervals cover the exact rate of a repetition code, and how
+            many cover their own mean for a circuit.
+cost        The CPU time of one point.
+"""
+
+import argparse
+import json
+import math
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import stim
+
+import seamgrid
+
+PROGRAM = Path(__file__).resolve().parent.parent / "build/seamgrid"
+KEYS = ("distance", "p_bulk", "p_seam", "modules", "basis", "rule")
+POINTS = [
+    (3, 0.0001, 0.001, [2, 1], "Z", "correlated"),
+    (3, 0.00001, 0.0001, [2, 1], "Z", "correlated"),
+    (3, 0.0003, 0.01, [2, 1], "X", "correlated"),
+    (3, 0.0001, 0.003, [2, 1], "X", "plain"),
+    (3, 0.0002, 0.002, [2, 2], "Z", "correlated"),
+    (3, 0.0001, 0.002, [2, 2], "X", "accurate"),
+    (3, 0.001, 0.02, [3, 1], "X", "correlated"),
+    (4, 0.00005, 0.001, [2, 1], "Z", "correlated"),
+    (5, 0.0001, 0.001, [1, 1], "X", "correlated"),
+    (5, 0.0001, 0.001, [2, 1], "Z", "correlated"),
+    (5, 0.0003, 0.005, [4, 1], "Z", "correlated"),
+    (5, 0.002, 0.1, [2, 1], "X", "correlated"),
+    (5, 0.001, 0.01, [2, 2], "X", "correlated"),
+    (7, 0.001, 0.0067, [2, 1], "Z", "correlated"),
+    (7, 0.0003, 0.003, [2, 1], "Z", "accurate"),
+    (7, 0.0001, 0.02, [3, 1], "Z", "correlated"),
+    (9, 0.001, 0.02, [4, 1], "Z", "correlated"),
+    (9, 0.001, 0.01, [2, 1], "Z", "correlated"),
+    (11, 0.001, 0.03, [2, 1], "Z", "correlated"),
+    (11, 0.001, 0.01, [2, 1], "Z", "plain"),
+    (11, 0.001, 0.01, [2, 1], "Z", "correlated"),
+    (13, 0.003, 0.01, [2, 1], "Z", "correlated"),
+    (15, 0.001, 0.04, [2, 1], "Z", "correlated"),
+]
+
+
+def sweep(entries: list[dict[str, Any]]) -> Any:
+    """Returns the report."""
+    with tempfile.TemporaryDirectory() as folder:
+        workload, out = Path(folder, "splitting.toml"), Path(folder, "out")
+        tables = (
+            "".join(f"{key} = {json.dumps(value)}\n" for key, value in entry.items()) for entry in entries
+        )
+        workload.write_text("".join(f"[[streams]]\n{table}" for table in tables))
+        subprocess.run([PROGRAM, "sweep", workload, "--out", out], check=True, capture_output=True)
+        return json.loads((out / "report.json").read_text())
+
+
+def split(entry: dict[str, Any], error: float, copies: int = 1) -> list[Any]:
+    keys = {"estimator": "splitting", "max_relative_error": error}
+    return list(sweep([{**entry, **keys, "metadata.copy": copy} for copy in range(copies)])["points"])
+
+
+def agreement(arguments: argparse.Namespace) -> None:
+    entries: list[dict[str, Any]] = [
+        dict(zip(KEYS, point, strict=True), rounds_per_shot="d") for point in POINTS
+    ]
+    entries += [{"circuit": str(path.resolve()), "metadata": "auto"} for path in arguments.circuit]
+    counts = [{**entry, "max_relative_error": arguments.error} for entry in entries]
+    splits = [
+        {**entry, "max_relative_error": arguments.error / 2, "estimator": "splitting"} for entry in entries
+    ]
+    pairs: dict[str, dict[str, Any]] = {}
+    for point in sweep(counts + splits)["points"]:
+        name = point.get("file") or " ".join(str(point[key]) for key in ("d", *KEYS[1:]))
+        pairs.setdefault(Path(name).name, {})[point["estimator"]] = point
+    scores, overlaps = [], 0
+    for name, pair in pairs.items():
+        count, estimate = pair["counting"], pair["splitting"]
+        error = math.hypot(count["errors"] ** -0.5, estimate["splitting"]["relative_error"])
+        scores.append(math.log(estimate["per_round"] / count["per_round"]) / error)
+        overlaps += max(p["per_round_low"] for p in pair.values()) < min(
+            p["per_round_high"] for p in pair.values()
+        )
+        print(f"{name}: {count['per_round']:.2e} ~{estimate['per_round']:.2e} {scores[-1]:+.1f}")
+    print(
+        f"{overlaps} of {len(pairs)} overlap; chi squared {np.sum(np.square(scores)):.1f}, "
+        f"mean score {np.mean(scores):+.2f}"
+    )
+
+
+def exact_rate(model: stim.DetectorErrorModel, distance: int, chance: float) -> float:
+    """By decoding every pattern of errors."""
+    errors = (np.arange(2**distance)[:, None] >> np.arange(distance) & 1).astype(bool)
+    predicted = seamgrid.Decoder.from_detector_error_model(model).decode_batch(errors[:, 1:] ^ errors[:, :-1])
+    counts = errors[predicted[:, 0] != errors[:, 0]].sum(axis=1)
+    return float(np.sum(chance**counts * (1 - chance) ** (distance - counts)))
+
+
+def print_coverage(name: str, points: list[Any], truth: float | None) -> None:
+    mean = float(np.mean([point["per_shot"] for point in points]))
+    truth = truth or mean
+    low, high = (
+        sum(p["per_shot_high"] < truth for p in points),
+        sum(p["per_shot_low"] > truth for p in points),
+    )
+    seconds = np.percentile([point["splitting"]["cpu_seconds"] for point in points], [0, 50, 100]).round(1)
+    print(
+        f"{name}: {truth:.3e}, mean {mean:.3e}; of {len(points)}, {low} too low, {high} too high; "
+        f"CPU s {seconds}"
+    )
+
+
+def circuit_of(arguments: argparse.Namespace) -> dict[str, Any]:
+    return {
+        "distance": arguments.distance,
+        "p_bulk": 0.001,
+        "p_seam": arguments.p_seam,
+        "rounds_per_shot": "d",
+    }
+
+
+def coverage(arguments: argparse.Namespace) -> None:
+    distance, chance = 15, 0.0045
+    links = ["D0 L0", *(f"D{i} D{i + 1}" for i in range(distance - 2)), f"D{distance - 2}"]
+    model = stim.DetectorErrorModel("\n".join(f"error({chance}) {link}" for link in links))
+    with tempfile.NamedTemporaryFile(suffix=".dem") as file:
+        model.to_file(file.name)
+        points = split({"dem": file.name}, arguments.error, arguments.copies)
+    print_coverage("repetition code", points, exact_rate(model, distance, chance))
+    print_coverage(
+        f"d={arguments.distance}", split(circuit_of(arguments), arguments.error, arguments.copies), None
+    )
+
+
+def cost(arguments: argparse.Namespace) -> None:
+    (point,) = split(circuit_of(arguments), arguments.error)
+    print({key: point[key] for key in ("d", "p_seam", "per_round", "splitting")})
+
+
+def main() -> None:
+    checks = {check.__name__: check for check in (agreement, coverage, cost)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("check", choices=checks)
+    parser.add_argument("--error", type=float, default=0.1, help="max_relative_error")
+    parser.add_argument("--distance", type=int, default=21)
+    parser.add_argument("--p_seam", type=float, default=0.01)
+    parser.add_argument("--copies", type=int, default=100)
+    parser.add_argument("--circuit", type=Path, nargs="*", default=[], help="named such as d=3,rounds=9.stim")
+    arguments = parser.parse_args()
+    checks[arguments.check](arguments)
+
+
+if __name__ == "__main__":
+    main()

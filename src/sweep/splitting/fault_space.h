@@ -1,0 +1,30 @@
+#pragma once
+
+#include "noise/device.h"
+#include "sweep/splitting/mechanisms.h"
+
+namespace seamgrid::splitting {
+
+struct Fault {
+  uint32_t round;
+  uint32_t mechanism;
+  uint32_t rank;  ///< Random. The lowest of a group is its first.
+};
+/// All that happened in one shot, in any order.
+using Faults = std::vector<Fault>;
+
+/// The faults that shots of one length can have.
+struct FaultSpace {
+  /// `device` must outlive it.
+  FaultSpace(const Device& device, Round shot_length);
+
+  uint32_t rounds() const { return table_of.size(); }
+  const Mechanisms& of_round(uint32_t round) const { return tables[table_of[round]]; }
+
+  const Device& device;
+  std::vector<Mechanisms> tables;        ///< As in `Device::noise`.
+  std::vector<uint32_t> table_of;        ///< By round.
+  std::vector<uint32_t> first_detector;  ///< By round, and last the total.
+};
+
+}  // namespace seamgrid::splitting

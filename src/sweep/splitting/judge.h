@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "decode/shot_decoder.h"
+#include "sweep/splitting/fault_space.h"
+
+namespace seamgrid::splitting {
+
+/// Thrown out of whatever was under way, once its caller no longer wants it.
+struct GivenUp {};
+
+/// Tells which shots a rule gets wrong. For one thread.
+class Judge {
+ public:
+  /// `space` and `tables` must outlive it. `gives_up` is asked every few thousand defects.
+  Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std::function<bool()> gives_up);
+
+  /// By shot: 1 if any observable is predicted wrongly. It lasts until the next call. Throws `GivenUp`, or
+  /// `Error` if no correction cancels some shot's syndrome.
+  std::span<const uint8_t> failures(std::span<const Faults> shots);
+
+  uint32_t detectors() const { return space_.first_detector.back(); }
+  uint64_t decoded() const { return decoded_; }
+
+ private:
+  void judge_together(std::span<const Faults> shots);
+  /// Appends the shot's rounds to `defects_`.
+  void add_shot(const Faults& faults, std::span<uint64_t> observables);
+  void flip(uint32_t round, const Mechanisms::Mechanism& mechanism, std::span<uint64_t> observables);
+  void list_defects();
+
+  const FaultSpace& space_;
+  ShotDecoder decoder_;
+  const std::function<bool()> gives_up_;
+  const size_t words_;
+  const size_t together_;
+  uint64_t decoded_ = 0;
+
+  std::vector<uint64_t> bitmap_;                  ///< By the shot's detector. Invariant: all 0 between shots.
+  std::vector<std::array<uint32_t, 4>> grouped_;  ///< Round, group, rank and mechanism.
+  RoundLists defects_;
+  std::vector<uint64_t> flipped_;
+  std::vector<uint64_t> predicted_;
+  std::vector<uint8_t> failures_;
+};
+
+}  // namespace seamgrid::splitting

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace seamgrid::splitting {
+
+/// None of these can bias a run's estimate. They set its cost, its spread, and how well intervals cover.
+/// journal/splitting.md has what was tried.
+struct Policy {
+  // Finding a ladder.
+  static constexpr uint64_t kScoutingTries = 1000;
+  static constexpr size_t kScouts = 32;
+  static constexpr double kLeastHotChance = 0.008;
+  /// For each detector, or each mechanism if they are fewer. More heat than that changes nothing.
+  static constexpr double kMostFaultsPerPlace = 4;
+  static constexpr double kFirstStep = 0.03;  ///< In the logarithm of the heat.
+  static constexpr double kSurvivors = 0.5;   ///< Of each step.
+  /// Each about halves the rate, so this keeps it within a double's range.
+  static constexpr size_t kMostSteps = 800;
+
+  // A run of size 1 has these shots, and a larger one in proportion.
+  static constexpr double kLeastShots = 16;
+  static constexpr double kShotsPerStep = 2;
+  static constexpr size_t kStirs = 2;
+  static constexpr double kRedrawnPerStep = 2;
+  /// In a population, which then takes about 200 MB. A run that would have more stirs more instead.
+  static constexpr double kMostFaults = 4e6;
+
+  // Runs that are too small mostly fall short, and make up for it by a rare one that is far too high. No
+  // interval from their spread would cover the truth. So trial runs, which never count, choose the size.
+  static constexpr size_t kTrials = 12;
+  /// Of the logarithms of the runs' estimates.
+  static constexpr double kWantedVariance = 0.3;
+  /// Trials that call for more than this are done again, at a size that is larger by the other.
+  static constexpr uint32_t kMostGrowth = 8;
+  static constexpr uint32_t kRetrialGrowth = 3;
+  static constexpr uint32_t kMostSize = 1 << 15;
+
+  // An estimate is given only from so many runs, and with so small a standard error.
+  static constexpr uint64_t kLeastRuns = 24;
+  static constexpr double kMostRelativeError = 0.25;
+};
+
+static_assert(Policy::kScoutingTries * Policy::kLeastHotChance >= 5, "luck would pick the heat");
+
+}  // namespace seamgrid::splitting

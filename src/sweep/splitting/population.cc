@@ -1,0 +1,101 @@
+#include "sweep/splitting/population.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace seamgrid::splitting {
+
+Population::Population(const FaultProcess& process, Judge& judge, Dice& dice, double heat, uint64_t tries,
+                       size_t size)
+    : process_(process), judge_(judge), dice_(dice), heat_(heat), shots_(size) {
+  const PoissonTable count(heat * process.mean());
+  for (uint64_t done = 0; done < tries; done += size) {
+    const std::span drawn = std::span(shots_).first(std::min(size, tries - done));
+    for (Faults& faults : drawn) {
+      faults.clear();
+      add_faults(count, faults);
+    }
+    const std::span fails = judge.failures(drawn);
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      if (fails[i]) trials_.push_back(drawn[i]);
+    }
+  }
+  weights_.assign(trials_.size(), 1 / static_cast<double>(tries));
+  resample();
+}
+
+void Population::add_faults(const PoissonTable& count, Faults& faults) {
+  for (uint32_t left = count.draw(dice_.word()); left > 0; --left) faults.push_back(process_.draw(dice_));
+}
+
+void Population::remove_faults(double share, Faults& faults) {
+  const uint64_t threshold = chance_threshold(share);
+  for (size_t i = faults.size(); i-- > 0;) {
+    if (dice_.word() >= threshold) continue;
+    faults[i] = faults.back();
+    faults.pop_back();
+  }
+}
+
+// A hot shot is a cool one with some more faults. Taking faults out of hot shots that fail gives each cool
+// one in proportion to its own chance, times the chance q that it would still fail with more. So it is
+// weighed by the tries that it takes to find such faults, which are 1/q on average. Harmless faults play no
+// part.
+double Population::cool_to(double heat) {
+  const PoissonTable more((heat_ - heat) * process_.mean());
+  for (Faults& shot : shots_) remove_faults(1 - heat / heat_, shot);
+  heat_ = heat;
+  std::vector<size_t> open;
+  for (size_t i = 0; const uint8_t fails : judge_.failures(shots_)) {
+    if (fails) open.push_back(i);
+    ++i;
+  }
+  const double each = 1 / static_cast<double>(std::max<size_t>(shots_.size(), 1));
+  const double survived = each * static_cast<double>(open.size());
+  weights_.assign(shots_.size(), 0);
+  trials_.resize(shots_.size());
+  while (!open.empty()) {
+    for (size_t k = 0; k < open.size(); ++k) {
+      add_faults(more, trials_[k] = shots_[open[k]]);
+      weights_[open[k]] += each;
+    }
+    const std::span fails = judge_.failures(std::span(trials_).first(open.size()));
+    size_t left = 0;
+    for (size_t k = 0; k < fails.size(); ++k) {
+      if (!fails[k]) open[left++] = open[k];
+    }
+    open.resize(left);
+  }
+  std::swap(trials_, shots_);
+  resample();
+  return survived;
+}
+
+void Population::stir(double share) {
+  const PoissonTable fresh(share * heat_ * process_.mean());
+  trials_.resize(std::max(trials_.size(), shots_.size()));
+  for (size_t i = 0; i < shots_.size(); ++i) {
+    remove_faults(share, trials_[i] = shots_[i]);
+    add_faults(fresh, trials_[i]);
+  }
+  const std::span fails = judge_.failures(std::span(trials_).first(shots_.size()));
+  for (size_t i = 0; i < shots_.size(); ++i) {
+    if (fails[i]) std::swap(shots_[i], trials_[i]);
+  }
+}
+
+void Population::resample() {
+  std::partial_sum(weights_.begin(), weights_.end(), weights_.begin());
+  const double total = weights_.empty() ? 0 : weights_.back();
+  chance_ *= total;
+  if (total == 0) return shots_.clear();
+  const double spacing = total / static_cast<double>(shots_.size());
+  size_t chosen = 0;
+  for (double place = dice_.fraction(); Faults & shot : shots_) {
+    while (weights_[chosen] <= place * spacing && weights_[chosen] < total) ++chosen;
+    shot = trials_[chosen];
+    ++place;
+  }
+}
+
+}  // namespace seamgrid::splitting
