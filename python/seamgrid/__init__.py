@@ -2,7 +2,7 @@
 
 `Decoder` decodes in this process, with PyMatching's methods, and `Matching` is another name for it. `Cluster`
 streams rounds through a running cluster. `seamgrid.sinter` has decoders for sinter, and `seamgrid.circuits`
-builds modular circuits.
+builds modular circuits. `collect`, `estimate` and `Cluster.submit` run sweeps.
 """
 
 from importlib import import_module
@@ -15,6 +15,7 @@ _NAMES_BY_MODULE = {
     "decoder": ("Decoder", "Matching"),
     "model": ("ENDLESS", "Model", "Position"),
     "producer": ("BacklogFull", "Producer"),
+    "sweeps": ("Estimate", "Job", "collect", "estimate"),
 }
 
 if TYPE_CHECKING:
@@ -34,6 +35,10 @@ if TYPE_CHECKING:
     from seamgrid.model import Position as Position
     from seamgrid.producer import BacklogFull as BacklogFull
     from seamgrid.producer import Producer as Producer
+    from seamgrid.sweeps import Estimate as Estimate
+    from seamgrid.sweeps import Job as Job
+    from seamgrid.sweeps import collect as collect
+    from seamgrid.sweeps import estimate as estimate
 else:
     __all__ = [name for names in _NAMES_BY_MODULE.values() for name in names]
 

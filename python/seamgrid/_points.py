@@ -19,7 +19,7 @@ Z_95 = 1.959964
 # The decoders of results in format version 1, which guessed how many rounds a Stim file's shot has.
 _FIRST_RELEASE = ("seamgrid-plain", "seamgrid-correlated")
 # These say where a point came from, and are no setting of the experiment.
-_ORIGIN_KEYS = ("user", "file", "noise_id", "observables")
+_ORIGIN_KEYS = ("user", "file", "noise_id", "decoding_id", "observables")
 
 
 def is_number(value: object) -> TypeGuard[float]:
@@ -116,6 +116,7 @@ class Point:
         """Among points of equal settings, it is equal only for those that surely ran the same noise."""
         noise, _, length = str(self.metadata.get("noise_id", "")).partition("-")
         if noise and length:
+            noise += str(self.metadata.get("decoding_id", ""))
             return noise if self.rounds is not None else f"{noise}-{length}"
         # An id without a length is from a release that gave some circuits other windows.
         return f"{noise}-" if noise and self.rounds is not None else self.strong_id

@@ -1,7 +1,9 @@
 """The streaming client."""
 
 import os
-from typing import get_args
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, get_args
 
 import stim
 
@@ -11,6 +13,10 @@ from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid.consumer import Consumer
 from seamgrid.model import ENDLESS, Model
 from seamgrid.producer import Producer, WhenFull
+
+if TYPE_CHECKING:
+    from seamgrid._tasks import Work
+    from seamgrid.sweeps import Job
 
 
 class Cluster(SavedOnLeaving):
@@ -24,6 +30,7 @@ class Cluster(SavedOnLeaving):
 
     def __init__(self, cluster_file: str | os.PathLike[str]) -> None:
         self._handle = _core.Client(cluster_file)
+        self._file = Path(cluster_file).absolute()
 
     def open_producer(
         self,
@@ -97,3 +104,27 @@ class Cluster(SavedOnLeaving):
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""
         self._handle.delete_stream(_core.StreamName(user, name))
+
+    def submit(
+        self,
+        tasks: "Work",
+        *,
+        max_shots: int | None = None,
+        max_errors: int | None = None,
+        max_relative_error: float | None = None,
+        estimator: str | None = None,
+        decoders: Iterable[str] | None = None,
+        seconds: float | None = None,
+        seed: int | None = None,
+    ) -> "Job":
+        """Hands the sweep of `seamgrid.collect` to the cluster, or with "splitting" that of `estimate`."""
+        from seamgrid.sweeps import Job  # Streams needn't wait for sinter to load.
+
+        keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
+        return Job._submit(self._file, tasks, seconds, seed, estimator=estimator, decoders=decoders, **keys)
+
+    def job(self, id: str) -> "Job":
+        """One that was submitted earlier. Its results have the metadata that `stats.csv` would."""
+        from seamgrid.sweeps import Job
+
+        return Job(self._file, id)

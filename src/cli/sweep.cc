@@ -104,6 +104,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--cluster", sweep.cluster_file, "A cluster.toml. Default: this machine")->type_name("FILE");
   app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
   app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
+  app.add_flag("--plots", sweep.plots, "--plots=false leaves out the plots and fits");
   app.add_option("--save_failures", sweep.failures.per_point,
                  "Saves up to N shots with logical errors for each point")
       ->type_name("N")

@@ -28,8 +28,7 @@ RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double
     const uint64_t first = prefix.count().shots;
     const ShotRange part{first, std::min<uint64_t>(std::ceil(kPartWork / shot_work), prefix.end() - first)};
     RangeOutcome outcome = decoder.decode(part);
-    effort +=
-        {part.shots * source.shot_length, outcome.defects, outcome.discarded.size() * source.shot_length};
+    effort += {part.shots * source.shot_length, outcome.defects, outcome.unexplained * source.shot_length};
     if (compares(effort)) {
       const double before = clock();
       const auto [rounds, agrees] = decoder.compare_with_reference(

@@ -4,6 +4,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "python/bindings.h"
+#include "sweep/metadata.h"
 #include "sweep/results/error_rate.h"
 #include "sweep/results/point.h"
 #include "sweep/results/stored_results.h"
@@ -34,6 +35,9 @@ void bind_rates(nb::module_& module) {
         return split_rate({.runs = runs, .sum = sum, .norm = norm}, rounds, observables);
       },
       nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+  module.def("check_metadata", [](const std::string& metadata) {
+    check_metadata(nlohmann::json::parse(metadata), /*of_built_in_circuit=*/false);
+  });
   module.def("strong_id", [](const std::string& experiment, const std::string& metadata) {
     return strong_id_of(experiment, nlohmann::json::parse(metadata));
   });

@@ -30,6 +30,16 @@ void check_model(const StreamEntry& entry, const Model& model, Round shot_length
   if (model.observable_count() == 0)
     throw Error("{} has no observable, so no shot could fail; add an OBSERVABLE_INCLUDE, or L0 to its errors",
                 name);
+  const auto check_postselected = [&](const std::vector<uint64_t>& numbers, uint64_t count,
+                                      const char* noun) {
+    if (!numbers.empty() && numbers.back() >= count)
+      throw Error("{} has {}, numbered from 0, so {} can't be postselected", name, counted(count, noun),
+                  numbers.back());
+  };
+  check_postselected(entry.postselection.observables, model.observable_count(), "observable");
+  if (shot_length != kEndless)
+    check_postselected(entry.postselection.detectors, model.first_detector(shot_length, shot_length),
+                       "detector");
   try {
     if (entry.gaps) check_has_gaps(model, shot_length);
   } catch (const Error& error) {

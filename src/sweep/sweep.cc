@@ -232,7 +232,7 @@ bool run_sweep(const SweepOptions& options) {
                     ? ""
                     : " The cluster keeps the tallies: mend that, and run again to collect them");
   }
-  plot_and_fit(out.path());
+  if (options.plots) plot_and_fit(out.path());
   const bool is_moved = std::filesystem::weakly_canonical(options.out) != out.path();
   status->say(fmt::format("The results are in {}.", (is_moved ? out.path() : options.out).string()));
   return is_sound(report);

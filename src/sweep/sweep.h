@@ -13,6 +13,7 @@ struct SweepOptions {
   Path out;
   Path cluster_file;  ///< Empty for a local cluster that lasts as long as the sweep.
   FailureSaving failures;
+  bool plots = true;
   /// Called once the models are built and `out` is ours, with no other thread running.
   std::function<void()> on_ready = [] {};
   /// See `RunOptions`.

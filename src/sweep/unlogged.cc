@@ -49,7 +49,15 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
           "splitting needs shots that end, with at most {} defects and rounds; give them fewer rounds",
           short_count(kMostShotWork));
     }
-    if ((has_cluster && !is_split(entry)) || needs_log(entry)) logged.insert(entry.point.strong_id);
+    const bool is_postselected = !entry.entry.postselection.empty();
+    if (is_postselected && needs_log(entry)) {
+      throw Error(
+          "streams can't postselect; leave out `rate`, `logged` and the times, and give shots at most {} "
+          "defects and rounds",
+          short_count(kMostShotWork));
+    }
+    if ((has_cluster && !is_split(entry) && !is_postselected) || needs_log(entry))
+      logged.insert(entry.point.strong_id);
   }
   EntriesByPath paths;
   for (const PreparedEntry& entry : entries)
@@ -59,8 +67,12 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
 
 ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
   const auto& [entry, device, shot_length, point] = prepared;
-  return {device, entry.rule, shot_length, run.noise_key(point.strong_id, 0),
-          entry.gaps ? std::make_shared<SharedGapGraph>() : nullptr};
+  return {device,
+          entry.rule,
+          shot_length,
+          run.noise_key(point.strong_id, 0),
+          entry.gaps ? std::make_shared<SharedGapGraph>() : nullptr,
+          entry.postselection};
 }
 
 std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <regex>
+#include <set>
 
 #include "base/error.h"
 #include "base/toml_table.h"
@@ -193,6 +194,24 @@ std::optional<Round> take_stated_rounds(const TomlTable& table, nlohmann::json& 
   return named.get<Round>();
 }
 
+/// Sorted, without repeats.
+std::vector<uint64_t> read_numbers(const TomlTable& table, const char* key) {
+  std::set<uint64_t> numbers;
+  if (const auto list = table.find(key)) {
+    for (const TomlValue& value : choices(*list)) numbers.insert(value.integer(0, INT64_MAX));
+  }
+  return {numbers.begin(), numbers.end()};
+}
+
+Path read_decoder_dem(const TomlTable& table, const Path& folder) {
+  const auto value = table.find("decoder_dem");
+  if (!value) return {};
+  const std::vector<Path> files = files_named(*value, folder);
+  if (files.size() > 1)
+    value->fail(fmt::format("names {} files; give each circuit an entry with its own", files.size()));
+  return files[0];
+}
+
 void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table, const Path& folder) {
   const bool is_circuit = table.find("circuit").has_value();
   for (const char* key : {"distance", "modules", "p_bulk", "p_seam", "basis", "noise", "seam", "p_wait",
@@ -200,11 +219,13 @@ void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table
     if (const auto value = table.find(key)) value->fail("can't go with a Stim file, which fixes the model");
   }
   const StreamEntry common = entries.at(0);
+  const Path decoder_dem = read_decoder_dem(table, folder);
   entries.clear();
   for (const TomlValue& value : choices(table.at(is_circuit ? "circuit" : "dem"))) {
     for (const Path& path : files_named(value, folder)) {
       StreamEntry& entry = entries.emplace_back(common);
-      entry.source = StimFile{is_circuit ? StimFile::Kind::kCircuit : StimFile::Kind::kDem, path};
+      entry.source =
+          StimFile{is_circuit ? StimFile::Kind::kCircuit : StimFile::Kind::kDem, path, decoder_dem};
       entry.file_label = path.lexically_normal().lexically_proximate(folder.lexically_normal());
       nlohmann::json metadata = read_metadata(table, path);
       entry.stated_rounds = take_stated_rounds(table, metadata);
@@ -270,7 +291,8 @@ void read_estimator(const TomlTable& table, StreamEntry& entry) {
     if (const auto value = table.find(key))
       value->fail("can't go with splitting, which counts no shots; stop it by `max_relative_error`");
   }
-  for (const char* key : {"rate", "start_s", "stop_s", "consumer_stall", "logged", "gaps"}) {
+  for (const char* key : {"rate", "start_s", "stop_s", "consumer_stall", "logged", "gaps",
+                          "postselected_detectors", "postselected_observables"}) {
     if (const auto value = table.find(key))
       value->fail("can't go with splitting, which has no streams and counts no shots");
   }
@@ -279,6 +301,10 @@ void read_estimator(const TomlTable& table, StreamEntry& entry) {
 std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder, double scale) {
   std::vector<StreamEntry> entries{read_timing(table, scale)};
   read_estimator(table, entries[0]);
+  entries[0].postselection = {read_numbers(table, "postselected_detectors"),
+                              read_numbers(table, "postselected_observables")};
+  if (const auto dem = table.find("decoder_dem"); dem && !table.find("circuit"))
+    dem->fail("needs a `circuit`, from which the noise is drawn");
   if (table.find("circuit") || table.find("dem")) {
     multiply_by_files(entries, table, folder);
   } else {
@@ -316,20 +342,37 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
   const Path folder = std::filesystem::absolute(file).parent_path();
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
-    const TomlTable table = value.table({"user",       "count",
-                                         "distance",   "modules",
-                                         "p_bulk",     "p_seam",
-                                         "basis",      "circuit",
-                                         "dem",        "rounds_per_shot",
-                                         "rate",       "start_s",
-                                         "stop_s",     "max_shots",
-                                         "max_errors", "rule",
-                                         "core",       "buffer",
-                                         "burst",      "consumer_stall",
-                                         "metadata",   "noise",
-                                         "seam",       "p_wait",
-                                         "logged",     "gaps",
-                                         "estimator",  "max_relative_error"});
+    const TomlTable table = value.table({"user",
+                                         "count",
+                                         "distance",
+                                         "modules",
+                                         "p_bulk",
+                                         "p_seam",
+                                         "basis",
+                                         "circuit",
+                                         "dem",
+                                         "rounds_per_shot",
+                                         "rate",
+                                         "start_s",
+                                         "stop_s",
+                                         "max_shots",
+                                         "max_errors",
+                                         "rule",
+                                         "core",
+                                         "buffer",
+                                         "burst",
+                                         "consumer_stall",
+                                         "metadata",
+                                         "noise",
+                                         "seam",
+                                         "p_wait",
+                                         "logged",
+                                         "gaps",
+                                         "estimator",
+                                         "max_relative_error",
+                                         "decoder_dem",
+                                         "postselected_detectors",
+                                         "postselected_observables"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

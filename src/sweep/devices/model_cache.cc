@@ -155,6 +155,26 @@ Device compile_device(std::string_view description, const std::string& name) {
   }
 }
 
+/// The circuit's noise, with another error model for the decoder.
+Device mismatched_device(const StimFile& file, ByteView circuit) {
+  const NoisyModel compiled =
+      compile_without_noise(text_of(read_file(file.decoder_dem, kMaxDemBytes)), file.decoder_dem.native());
+  const Model& model = compiled.model;
+  try {
+    const std::string noise = run_python("seamgrid._circuit_noise", {}, circuit);
+    const std::string own = noise.substr(2, noise.find('\n') - 2);
+    const std::string given = fmt::format("{} detectors and {} observables",
+                                          model.first_detector(model.source_length(), model.source_length()),
+                                          model.observable_count());
+    if (own != given) throw Error("it has {}, but {} has {}", own, file.decoder_dem.string(), given);
+    Device device(model, compile_noise(noise, model));
+    device.facts.check_spacing = compiled.check_spacing;
+    return device;
+  } catch (const Error& error) {
+    throw Error("{}: {}", file.path.string(), error.what());
+  }
+}
+
 }  // namespace
 
 Path ModelCache::default_directory() {
@@ -225,12 +245,17 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
 
 std::shared_ptr<const Device> ModelCache::from_file(const StimFile& file) {
   // The file may be rewritten at any time, so its key and its device both come from this one reading.
-  return once(fmt::format("{} {}", static_cast<int>(file.kind), file.path.native()), [&] {
-    const Bytes content = read_file(file.path, kMaxDemBytes);
-    if (file.kind == StimFile::Kind::kCircuit) return from_stim({"--circuit=/dev/stdin"}, file.path, content);
-    return once(content_id(content),
-                [&] { return share(Device(compile_noisy_model(text_of(content), file.path.native()))); });
-  });
+  return once(fmt::format("{} {}{}{}", static_cast<int>(file.kind), file.path.native(), '\0',
+                          file.decoder_dem.native()),
+              [&] {
+                const Bytes content = read_file(file.path, kMaxDemBytes);
+                if (!file.decoder_dem.empty()) return share(mismatched_device(file, content));
+                if (file.kind == StimFile::Kind::kCircuit)
+                  return from_stim({"--circuit=/dev/stdin"}, file.path, content);
+                return once(content_id(content), [&] {
+                  return share(Device(compile_noisy_model(text_of(content), file.path.native())));
+                });
+              });
 }
 
 std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::string>& arguments,

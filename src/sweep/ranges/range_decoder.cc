@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "decode/reference.h"
 #include "decode/schedule.h"
 #include "sweep/check/fingerprint.h"
@@ -16,6 +17,30 @@ RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
       predicted_(together_ * words_) {
   if (source.gap_graph)
     gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
+  const auto first_of = [&](Round round) { return tables.model().first_detector(round, source.shot_length); };
+  for (Round round = 0; const uint64_t detector : source.postselection.detectors) {
+    while (round < source.shot_length && first_of(round + 1) <= detector) ++round;
+    if (round == source.shot_length || detector < first_of(round))
+      throw Error("its postselection is malformed");
+    is_postselected_.resize(round + 1);
+    is_postselected_[round].resize(first_of(round + 1) - first_of(round));
+    is_postselected_[round][detector - first_of(round)] = 1;
+  }
+}
+
+bool RangeDecoder::fires_postselected(RoundsView defects) const {
+  for (size_t round = 0; round < is_postselected_.size(); ++round) {
+    const Bytes& flags = is_postselected_[round];
+    if (!flags.empty() && std::ranges::any_of(defects[round], [&](DetectorIndex i) { return flags[i] != 0; }))
+      return true;
+  }
+  return false;
+}
+
+bool RangeDecoder::has_postselected(std::span<const uint64_t> mistakes) const {
+  return std::ranges::any_of(source_.postselection.observables, [&](uint64_t i) {
+    return i / 64 < words_ && (mistakes[i / 64] >> i % 64 & 1) != 0;
+  });
 }
 
 void RangeDecoder::draw(ShotRange range) {
@@ -58,9 +83,12 @@ RangeOutcome RangeDecoder::decode(ShotRange range) {
         if (!all_predicted) gap_decoder_->find(defects, predicted, gaps);
         outcome.least_gaps.push_back(std::ranges::min(gaps));
       }
-      if (!is_explained) {
+      const bool is_dropped = fires_postselected(defects);
+      const bool is_wrong = find_mistakes(shot, predicted);
+      if (is_dropped || !is_explained || (is_wrong && has_postselected(predicted))) {
         outcome.discarded.push_back(first + shot);
-      } else if (find_mistakes(shot, predicted)) {
+        outcome.unexplained += !is_dropped && !is_explained;
+      } else if (is_wrong) {
         outcome.failed.push_back(first + shot);
         outcome.mistakes.insert(outcome.mistakes.end(), predicted.begin(), predicted.end());
       }
@@ -76,6 +104,7 @@ Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uin
   const Round length = source_.shot_length;
   const Scaled picked(random, outcome.range.shots);
   const uint64_t shot = outcome.range.first + picked.choice;
+  if (std::ranges::binary_search(outcome.discarded, shot)) return {};
   const Round round = Scaled(picked.fraction, length).choice;
   Segment segment;
   while (segment.end <= round) segment = segment_at(model.windowing(), length, segment.end);

@@ -5,6 +5,7 @@
 #include "decode/shot_decoder.h"
 #include "noise/generator.h"
 #include "sweep/check/shot_gaps.h"
+#include "sweep/workload.h"
 
 namespace seamgrid {
 
@@ -15,6 +16,7 @@ struct ShotSource {
   Round shot_length = 1;
   NoiseKey key;
   std::shared_ptr<SharedGapGraph> gap_graph;  ///< Null unless the shots are counted by their gaps.
+  Postselection postselection;
 
   Position start_of(uint64_t shot) const { return {shot * shot_length, shot, 0}; }
 };
@@ -27,12 +29,12 @@ struct ShotRange {
 /// What became of a range's shots. Those that it doesn't name were predicted rightly.
 struct RangeOutcome {
   ShotRange range;
-  std::vector<uint64_t> failed;    ///< The shots with logical errors, in order.
-  std::vector<uint64_t> mistakes;  ///< For each of those, `observable_words` with those predicted wrongly.
-  std::vector<uint64_t>
-      discarded;  ///< The shots that got no correction that cancels their syndrome, in order.
+  std::vector<uint64_t> failed;     ///< The shots with logical errors, in order.
+  std::vector<uint64_t> mistakes;   ///< For each of those, `observable_words` with those predicted wrongly.
+  std::vector<uint64_t> discarded;  ///< The shots that were postselected or unexplained, in order.
   uint64_t defects = 0;
   std::vector<Gap> least_gaps;  ///< By shot, if the source asks.
+  uint64_t unexplained = 0;     ///< Shots that got no correction that cancels their syndrome.
 };
 
 /// How one segment compared with the reference decoder's.
@@ -59,11 +61,14 @@ class RangeDecoder {
   void draw(ShotRange range);
   /// Adds what the errors of a shot in `sample_` flipped to its predicted observables. True if any are left.
   bool find_mistakes(uint64_t shot_in_sample, std::span<uint64_t> predicted) const;
+  bool fires_postselected(RoundsView defects) const;
+  bool has_postselected(std::span<const uint64_t> mistakes) const;
 
   const ShotSource& source_;
   ShotDecoder decoder_;
   const size_t words_;
-  const size_t together_;  ///< Shots that are drawn and decoded at once.
+  const size_t together_;               ///< Shots that are drawn and decoded at once.
+  std::vector<Bytes> is_postselected_;  ///< By round and detector, up to the last that is.
   Generator generator_;
   Sample sample_;
   std::vector<uint64_t> predicted_;

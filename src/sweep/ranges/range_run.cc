@@ -163,13 +163,13 @@ void RangeRun::run(const Task& task, RangeDecoder& decoder, double& thread_secon
   const Comparison comparison = task.compares ? compare(decoder, outcome, stop) : Comparison{};
   const double reference_seconds = task.compares ? lap() : 0;
   const Round wrong =
-      outcome.discarded.size() * point.source.shot_length + (comparison.agrees ? 0 : comparison.rounds);
+      outcome.unexplained * point.source.shot_length + (comparison.agrees ? 0 : comparison.rounds);
 
   const std::lock_guard lock(mutex_);
   if (wrong != 0 && totals_.wrong == 0) {
     spdlog::error("{}: a correction among shots {} to {} {}", point.name, task.range.first,
                   task.range.first + task.range.shots - 1,
-                  outcome.discarded.empty() ? "is not the reference's" : "doesn't cancel its syndrome");
+                  outcome.unexplained == 0 ? "is not the reference's" : "doesn't cancel its syndrome");
   }
   totals_.rounds += task.range.shots * point.source.shot_length;
   totals_.defects += outcome.defects;

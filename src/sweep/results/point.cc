@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/pack.h"
 
 namespace seamgrid {
 namespace {
@@ -13,7 +14,7 @@ std::string label_of(const std::string& noise_id, const Model& model) {
   return fmt::format("{:.{}}-{}", noise_id, kNoiseDigits, model.source_length());
 }
 
-nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
+nlohmann::json metadata_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
   nlohmann::json metadata{{"user", entry.user}};
   if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) {
     metadata.update({{"d", circuit->distance},
@@ -36,6 +37,12 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
   if (entry.windows.core) metadata["core"] = *entry.windows.core;
   if (entry.windows.buffer) metadata["buffer"] = *entry.windows.buffer;
   if (device.model.observable_count() > 1) metadata["observables"] = device.model.observable_count();
+  const auto* const file = std::get_if<StimFile>(&entry.source);
+  if (file != nullptr && !file->decoder_dem.empty()) metadata["decoder_dem"] = true;
+  if (!entry.postselection.empty()) metadata["postselected"] = true;
+  if (metadata.contains("decoder_dem") || metadata.contains("postselected"))
+    metadata["decoding_id"] =
+        content_id(pack(std::tie(model_id, entry.postselection))).substr(0, kNoiseDigits);
   if (entry.estimator == Estimator::kSplitting) metadata["estimator"] = "splitting";
   metadata.update(nlohmann::json::parse(entry.metadata));
   return metadata;
@@ -99,7 +106,8 @@ std::string strong_id_of(std::string_view experiment, const nlohmann::json& meta
 }
 
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
-  SweepPoint point{.rule = std::string(rule_name(entry.rule)), .metadata = metadata_of(entry, device)};
+  SweepPoint point{.rule = std::string(rule_name(entry.rule)),
+                   .metadata = metadata_of(entry, device, model_id)};
   point.decoder = fmt::format("{}-{}", point.unversioned_decoder(), kRuleVersion);
   const std::string experiment = experiment_of(point.rule, device.noise_id, device.model, model_id);
   point.strong_id = strong_id_of(experiment, point.metadata);
