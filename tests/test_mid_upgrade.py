@@ -9,6 +9,7 @@ import pytest
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, free_address, kill, wait_until
+from sweeping import SMALL, Sweep
 from test_renewal_before_an_upgrade import release
 from test_room import noisy_model
 
@@ -60,6 +61,14 @@ def test_the_version_rises_once_every_member_is_upgraded(cluster: Cluster) -> No
         cluster.kill(node)
         cluster.up("--only", node)
     wait_until(lambda: cluster.status()["cluster_version"] == 3)
+
+
+def test_no_job_is_accepted_whose_keys_an_older_node_would_ignore(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.kill(0)
+    cluster.up("--only", 0)
+    for keys in ({"estimator": "splitting"}, {"postselected_detectors": [0]}):
+        workload = Sweep(tmp_path, {**SMALL, **keys}, seconds=1).workload
+        assert "some nodes are too old" in cluster.run("submit", workload, check=False).stderr
 
 
 def test_a_removed_node_of_the_second_release_passes_for_no_new_one(tmp_path: Path) -> None:

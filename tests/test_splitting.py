@@ -10,7 +10,8 @@ from typing import Any
 
 import pytest
 
-from harness import seamgrid, wait_until
+from harness import Cluster, seamgrid, wait_until
+from jobs import Job, leads
 from noisy_circuits import noisy_idling
 from seamgrid import Decoder
 from seamgrid.circuits import modular_memory
@@ -98,6 +99,26 @@ def test_a_killed_sweep_keeps_its_runs(tmp_path: Path) -> None:
     assert (report["splitting"]["runs"], report["points"][0]["splitting"]["runs"]) == (0, saved)
     Sweep(tmp_path, {**QUIET, "max_shots": 10}).run(None)
     assert runs() == saved
+
+
+def test_a_job_gives_a_sweeps_estimate_though_its_lead_is_killed(cluster: Cluster, tmp_path: Path) -> None:
+    def estimate(report: Any) -> tuple[float, float, int]:
+        (point,) = report["points"]
+        return point["per_round"], point["per_round_high"], point["splitting"]["runs"]
+
+    entry = {**QUIET, **SPLIT, "max_relative_error": 0.012}
+    job = Job(cluster, Sweep(tmp_path / "job", entry, seed=4))
+    wait_until(lambda: estimate(job.show())[2] > 0)
+    lead = next(node["id"] for node in cluster.status()["nodes"] if leads(cluster, node["id"]))
+    cluster.kill(lead)
+    finished = estimate(job.finish())
+    sweep = Sweep(tmp_path / "sweep", entry, seed=4)
+    assert finished == estimate(sweep.run(None, "--plots=false"))
+    assert job.sweep.stats() == []
+
+    further = Sweep(tmp_path / "sweep", {**entry, "max_relative_error": 0.0115}, seed=4)
+    cluster.run("job", "extend", job.id, further.workload)
+    assert finished != estimate(job.finish()) == estimate(further.run(None, "--plots=false"))
 
 
 def test_too_few_runs_give_no_figure(tmp_path: Path) -> None:

@@ -135,7 +135,7 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
         name = experiment.name if is_named else experiment.own_name
         workload.metadata[name] = json.loads(experiment.metadata)
         (folder / name).write_bytes(experiment.circuit)
-        entry = _entry(task, names, keys) | {
+        entry: dict[str, Any] = _entry(task, names, keys) | {
             "circuit": name,
             "metadata": _labels(workload.metadata[name]),
             "postselected_detectors": list(experiment.detectors) or None,

@@ -41,7 +41,7 @@ def _of_tasks(results: Iterable[tuple[Result, Any]], tasks: _TaskMetadata) -> li
     if not tasks:
         return list(results)
     places = {file: place for place, file in enumerate(tasks)}
-    files = [(result, given.get("file")) for result, given in results if isinstance(given, dict)]
+    files = [(result, str(given.get("file"))) for result, given in results if isinstance(given, dict)]
     ours = sorted((pair for pair in files if pair[1] in places), key=lambda pair: places[pair[1]])
     return [(result, tasks[file]) for result, file in ours]
 
@@ -137,7 +137,7 @@ def estimate(
 
 
 class Job:
-    """A sweep on a cluster's own machines, from `Cluster.submit` or `Cluster.job`. It outlives this process."""
+    """A sweep on a cluster's own machines, from `Cluster.submit` or `Cluster.job`."""
 
     def __init__(self, cluster_file: Path, id: str, tasks: _TaskMetadata | None = None) -> None:
         self.id = id

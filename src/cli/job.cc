@@ -27,6 +27,7 @@ See docs/jobs.md.)";
 struct Options {
   std::string id;
   bool json = false;
+  bool plots = true;
   Path out;
   Path workload;
   WorkloadChanges changes;
@@ -106,7 +107,7 @@ void cancel(const Options& options, const Administration& cluster) {
 void fetch(const Options& options, const Administration& cluster) {
   fmt::print("{}", report_text(JobClient(cluster).fetch(options.id, options.out)));
   std::fflush(stdout);
-  plot_and_fit(options.out);
+  if (options.plots) plot_and_fit(options.out);
   fmt::print("The results are in {}.\n", options.out.string());
 }
 
@@ -141,8 +142,9 @@ Command::Action configure(CLI::App& app) {
       ->add_flag("--json", options->json, "Print JSON");
   add("wait", "Wait for a job's end. The exit status is 1 unless it is done", wait);
   add("cancel", "Stop a job, and keep what it has counted", cancel);
-  add("fetch", "Write the files that a sweep writes, as of now", fetch)
-      ->add_option("--out", options->out, "A directory with no results but this job's")
+  CLI::App* const fetching = add("fetch", "Write the files that a sweep writes, as of now", fetch);
+  fetching->add_flag("--plots", options->plots, "--plots=false leaves out the plots and fits");
+  fetching->add_option("--out", options->out, "A directory with no results but this job's")
       ->required()
       ->type_name("DIR");
   add_workload_flags(*add("extend", "Add another run, whose shots add to the job's", extend),

@@ -46,8 +46,8 @@ PointProgress JobProgress::total() const {
 void JobProgress::merge(const JobProgress& other) {
   for (size_t i = 0; i < other.points.size(); ++i) {
     if (i == points.size()) points.push_back(other.points[i]);
-    if (std::pair(other.points[i].shots, other.points[i].is_told()) >
-        std::pair(points[i].shots, points[i].is_told()))
+    if (std::pair(other.points[i].done(), other.points[i].is_told()) >
+        std::pair(points[i].done(), points[i].is_told()))
       points[i] = other.points[i];
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);

@@ -51,8 +51,11 @@ struct PointProgress {
   double seconds_left = 0;  ///< Infinite while there is no telling.
   Blob unlogged;            ///< All that was counted of a point without a clock, which nothing else holds.
   Blob logged;              ///< The tally of a point's streams, which outlasts one that is deleted.
-  SG_FIELDS(shots, errors, seconds_left, unlogged, logged)
+  uint64_t split_runs = 0;  ///< Of a point that is split, which has no shots.
+  SG_FIELDS(shots, errors, seconds_left, unlogged, logged, split_runs)
 
+  /// It only rises.
+  uint64_t done() const { return shots + split_runs; }
   /// A node isn't told of every point.
   bool is_told() const { return unlogged.size() != 0 || logged.size() != 0; }
 };

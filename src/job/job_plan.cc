@@ -90,7 +90,8 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
     const StreamEntry& entry = stored.entry;
     streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
     if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
-        !has_sound_clock(entry) ||
+        !has_sound_clock(entry) || (suits_no_stream(entry) && !stored.unlogged) ||
+        !(entry.max_relative_error >= 0) ||
         (stored.unlogged && (stored.shot_length == kEndless || !(stored.shot_work >= 1))))
       throw Error("the job's plan is malformed");
   }
@@ -117,6 +118,11 @@ bool JobPlan::has_joint_rules() const { return program.ends_with(kJointRules); }
 
 std::string JobPlan::format() const {
   return program.substr(0, program.size() - (has_joint_rules() ? kJointRules.size() : 0));
+}
+
+ClusterVersion JobPlan::needs() const {
+  const auto is_new = [](const Entry& stored) { return suits_no_stream(stored.entry); };
+  return std::ranges::any_of(entries, is_new) ? ClusterVersion::k3 : ClusterVersion::k2;
 }
 
 std::set<Round> JobPlan::shot_lengths(size_t device) const {
@@ -232,6 +238,12 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
   }
   earlier.add_points(new_points);
   for (Point& point : points) point.earlier = earlier.points.at(point.strong_id).tally;
+  for (const JobPlan::Entry& stored : plan.entries) {
+    if (stored.entry.estimator != Estimator::kSplitting) continue;
+    std::optional<SplitPrefix>& split = points[index_of.at(stored.strong_id)].split;
+    if (!split) split.emplace(earlier.points.at(stored.strong_id).split, 1);
+    split->go_on_until(stored.entry.max_relative_error);
+  }
   Tallies with_streams = earlier;
   streams = plan_streams(logged, {identity}, plan.seconds, with_streams,
                          plan.has_joint_rules() ? divide_max_shots : divide_highest_max_shots);

@@ -3,6 +3,7 @@
 #include "control/job_messages.h"
 #include "sweep/plan.h"
 #include "sweep/ranges/range_run.h"
+#include "sweep/splitting/split_prefix.h"
 
 namespace seamgrid {
 
@@ -66,6 +67,9 @@ struct JobPlan {
   /// `program`, without that mark.
   std::string format() const;
 
+  /// The version that the plan is stored at. Older programs would ignore some of its keys, so they refuse it.
+  ClusterVersion needs() const;
+
   std::set<Round> shot_lengths(size_t device) const;
   /// What `sizes` should be.
   std::vector<StreamSizes> measure(const std::function<const Model&(uint32_t device)>& model_of) const;
@@ -103,6 +107,7 @@ struct PlannedRun {
     uint32_t device = 0;
     double shot_work = 0;
     std::string user;
+    std::optional<SplitPrefix> split;  ///< If it is split: its earlier runs, and when it is done.
   };
   struct StreamPlace {
     uint32_t point = 0;

@@ -128,15 +128,19 @@ void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
                              {"refused", refused}};
 }
 
+RangeCount unlogged_count(const JobProgress& progress, size_t point) {
+  const bool has_count = point < progress.points.size() && progress.points[point].unlogged.size() != 0;
+  return has_count ? unpack<RangeCount>(progress.points[point].unlogged.view()) : RangeCount{};
+}
+
 /// Nothing if the run has no such points.
 std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProgress& progress,
                                             double seconds, Tallies& tallies) {
   RangeProgress sum{.seconds = seconds};
   RangeEffort effort;
   for (size_t i = 0; i < run.points.size(); ++i) {
-    if (!run.points[i].shots) continue;
-    const bool has_count = i < progress.points.size() && progress.points[i].unlogged.size() != 0;
-    const auto count = has_count ? unpack<RangeCount>(progress.points[i].unlogged.view()) : RangeCount{};
+    if (!run.points[i].shots || run.points[i].split) continue;
+    const RangeCount count = unlogged_count(progress, i);
     tallies.points.at(run.points[i].strong_id).tally += count.tally;
     sum.counts.push_back({count.tally});
     effort += count.effort;
@@ -146,6 +150,25 @@ std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProg
   std::tie(sum.rounds, sum.defects, sum.wrong, sum.compared_with_reference, sum.cpu_seconds,
            sum.reference_cpu_seconds) = effort.fields();
   return sum.counts.empty() ? std::nullopt : std::optional(sum);
+}
+
+/// Its `tallies` are empty if the run has no such points.
+SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds,
+                            Tallies& tallies) {
+  SplitProgress sum{.seconds = seconds};
+  for (size_t i = 0; i < run.points.size(); ++i) {
+    if (!run.points[i].split) continue;
+    const RangeCount count = unlogged_count(progress, i);
+    SplitTally& split = tallies.points.at(run.points[i].strong_id).split;
+    const SplitTally earlier = std::exchange(split, count.split.value_or(split));
+    sum.tallies.push_back(split);
+    sum.runs += split.finished - earlier.finished;
+    sum.decoded += split.decoded - earlier.decoded;
+    sum.cpu_seconds += split.seconds - earlier.seconds;
+    if (!count.failure.empty())
+      sum.failures.push_back(fmt::format("the point {:.16}: {}", run.points[i].strong_id, count.failure));
+  }
+  return sum;
 }
 
 }  // namespace
@@ -241,6 +264,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   const double led = counts.progress.led_seconds.value_or(seconds);
   const std::optional<RangeProgress> unlogged =
       count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
+  const SplitProgress split = add_estimates(run, counts.progress, led, results.tallies);
   for (const PlannedRun::Point& point : run.points)
     results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);
 
@@ -271,6 +295,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   report["client_ns_per_defect"].erase("reference");
   report["reference_sample"].erase("cpu_seconds");
   report_moves(streams, report);
+  if (!split.tallies.empty()) report_splitting(split, report);
   if (unlogged) report_unlogged(*unlogged, report);
   return results;
 }

@@ -29,7 +29,7 @@ std::vector<uint32_t> ProgressNews::apply_to(JobProgress& progress) const {
   if (progress.points.size() < point_count) progress.points.resize(point_count, {.seconds_left = INFINITY});
   std::vector<uint32_t> taken;
   for (const auto& [index, point] : points) {
-    if (index >= progress.points.size() || point.shots < progress.points[index].shots) continue;
+    if (index >= progress.points.size() || point.done() < progress.points[index].done()) continue;
     progress.points[index] = point;
     taken.push_back(index);
   }

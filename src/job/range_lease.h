@@ -7,6 +7,7 @@
 #include "catalog/job.h"
 #include "model/model.h"
 #include "sweep/check/tally.h"
+#include "sweep/splitting/split_tally.h"
 
 namespace seamgrid {
 
@@ -17,8 +18,9 @@ struct RangeLease {
   uint64_t first = 0;
   uint64_t shots = 0;
   std::optional<uint64_t> max_errors;
-  bool urgent = false;  ///< It has been dealt before, so later ones are waiting for it.
-  SG_FIELDS(run, point, first, shots, max_errors, urgent)
+  bool urgent = false;      ///< It has been dealt before, so later ones are waiting for it.
+  uint32_t split_size = 0;  ///< If not 0, it asks instead for the run of splitting whose number is `first`.
+  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size)
 };
 
 /// What decoding some shots took and found, whether or not they came to count.
@@ -46,14 +48,16 @@ struct RangeEffort {
 struct RangeCount {
   Tally tally;
   RangeEffort effort;
-  std::string failure;  ///< Why the point can't go on, or "".
-  SG_FIELDS(tally, effort, failure)
+  std::string failure;              ///< Why the point can't go on, or "".
+  std::optional<SplitTally> split;  ///< Of a point that is split, with its earlier runs.
+  SG_FIELDS(tally, effort, failure, split)
 };
 
 struct RangeResult {
   RangeLease lease;
   RangeCount count;
-  SG_FIELDS(lease, count)
+  std::optional<SplitOutcome> split;
+  SG_FIELDS(lease, count, split)
 };
 
 }  // namespace seamgrid

@@ -46,30 +46,33 @@ RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double
   return count;
 }
 
-RangeWorkers::RangeWorkers(size_t threads) {
+RangeWorkers::RangeWorkers(size_t threads) : splits_(threads) {
   while (threads_.size() < threads)
     threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
 }
 
 void RangeWorkers::add(Work work) {
+  if (work.lease.split_size != 0) return splits_.add(work);
   const std::lock_guard lock(mutex_);
   queue_.emplace(work.lease.urgent ? queue_.begin() : queue_.end(), Clock::now(), std::move(work));
   added_.notify_one();
 }
 
 void RangeWorkers::keep_only(const std::map<RunTag, uint32_t>& runs) {
+  splits_.keep_only(runs);
   const std::lock_guard lock(mutex_);
   has_ended_ = !runs.contains(compared_run_);
 }
 
 std::vector<RangeResult> RangeWorkers::take_results() {
   const std::lock_guard lock(mutex_);
+  std::ranges::move(splits_.take_results(), std::back_inserter(results_));
   return std::exchange(results_, {});
 }
 
 double RangeWorkers::cpu_seconds() const {
   const std::lock_guard lock(mutex_);
-  return total_.cpu_seconds;
+  return total_.cpu_seconds + splits_.cpu_seconds();
 }
 
 void RangeWorkers::work(const std::stop_token& stop) {

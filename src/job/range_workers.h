@@ -3,8 +3,7 @@
 #include <condition_variable>
 #include <deque>
 
-#include "job/range_lease.h"
-#include "job/run_devices.h"
+#include "job/split_workers.h"
 
 namespace seamgrid {
 
@@ -18,11 +17,7 @@ RangeCount count_lease(
 /// Counts leases at the lowest priority, so on the cores that streams leave free. For any threads.
 class RangeWorkers {
  public:
-  struct Work {
-    RangeLease lease;
-    std::shared_ptr<const PlannedRun> run;
-    std::shared_ptr<const RunDevices> devices;
-  };
+  using Work = LeasedWork;
 
   explicit RangeWorkers(size_t threads);
 
@@ -35,6 +30,7 @@ class RangeWorkers {
  private:
   void work(const std::stop_token& stop);
 
+  SplitWorkers splits_;
   mutable std::mutex mutex_;  ///< Guards all below but the threads.
   std::condition_variable_any added_;
   std::deque<std::pair<Time, Work>> queue_;

@@ -107,6 +107,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.mark_joint_rules();
   plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
   run.room = plan.room(owner, plan.sizes);
+  if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
+    throw Error("some nodes are too old to split or postselect; upgrade them all, or use `seamgrid sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster(), caller, run);
@@ -136,7 +138,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   }
   run.devices = of_devices.finish();
   JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
-  upload.append(bytes_of(write_record(plan, ClusterVersion::k2)));
+  upload.append(bytes_of(write_record(plan, plan.needs())));
   run.plan = upload.finish();
   upload.append(bytes_of(write_record(curves_of(plan), ClusterVersion::k2)));
   run.curves = upload.finish();

@@ -41,6 +41,10 @@ bool needs_log(const PreparedEntry& prepared) {
          work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
 }
 
+bool suits_no_stream(const StreamEntry& entry) {
+  return entry.estimator != Estimator::kCounting || !entry.postselection.empty();
+}
+
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster) {
   std::set<std::string> logged;
   for (const PreparedEntry& entry : entries) {
@@ -56,7 +60,7 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
           "defects and rounds",
           short_count(kMostShotWork));
     }
-    if ((has_cluster && !is_split(entry) && !is_postselected) || needs_log(entry))
+    if ((has_cluster && !suits_no_stream(entry.entry)) || needs_log(entry))
       logged.insert(entry.point.strong_id);
   }
   EntriesByPath paths;

@@ -19,8 +19,10 @@ struct EntriesByPath {
 
 /// False if it has no clock and no times, doesn't ask to be logged, and a shot fits in a thread's memory.
 bool needs_log(const PreparedEntry& prepared);
+/// Whether it asks for something that only unlogged points can do.
+bool suits_no_stream(const StreamEntry& entry);
 /// A point is unlogged if the sweep has no cluster of the user's, and none of its entries needs the log.
-/// One that is split or postselected always is, or else this throws `Error`.
+/// One that `suits_no_stream` always is, or else this throws `Error`.
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster);
 
 /// The shots of an unlogged entry's point.

@@ -247,6 +247,10 @@ StreamEntry read_timing(const TomlTable& table, double scale) {
       rate->fail(fmt::format("is {} once scaled; expected {} to {}", *entry.rate, kLeastRate, kMostRate));
     }
   }
+  if (const auto low = table.find("low_latency")) {
+    entry.low_latency = low->flag();
+    if (entry.low_latency && !entry.rate) low->fail("needs a `rate`");
+  }
   if (const auto start = table.find("start_s")) entry.start_s = start->number(0, kMaxSweepSeconds);
   if (const auto stop = table.find("stop_s")) {
     entry.stop_s = stop->number(0, kMaxSweepSeconds);
@@ -372,7 +376,8 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "max_relative_error",
                                          "decoder_dem",
                                          "postselected_detectors",
-                                         "postselected_observables"});
+                                         "postselected_observables",
+                                         "low_latency"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

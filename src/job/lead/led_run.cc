@@ -57,6 +57,8 @@ void LedRun::on_changes(const VisitReply::Run& changes) {
   for (const uint32_t index : saved.apply_to(counts_.progress)) {
     const PointProgress& point = saved.points.at(index);
     total = {total.shots + point.shots, 0, std::max(total.seconds_left, point.seconds_left)};
+    if (planned_->points[index].split && point.unlogged.size() != 0)
+      dealer_.splits().adopt(planned_->tag, index, unpack<RangeCount>(point.unlogged.view()));
     if (unlogged_.contains(index) && point.unlogged.size() != 0)
       unlogged_.at(index)->adopt(unpack<RangeCount>(point.unlogged.view()));
   }
@@ -100,7 +102,14 @@ void LedRun::count() {
   const std::vector<Tally> logged = counts_.logged_tallies(*planned_);
   for (uint32_t i = 0; i < points.size(); ++i) {
     const PlannedRun::Point& point = planned_->points[i];
-    if (point.shots) {
+    if (point.split) {
+      const RangeCount count = dealer_.splits().count(planned_->tag, i);
+      const double by_clock = std::max(0.0, planned_->plan.seconds.value_or(INFINITY) - led_seconds());
+      ranges_cpu_seconds_ += count.split->seconds;
+      points[i] = {.seconds_left = std::min(by_clock, dealer_.splits().seconds_left(planned_->tag, i)),
+                   .unlogged = Blob(pack(count)),
+                   .split_runs = count.split->finished};
+    } else if (point.shots) {
       const RangeCount count = unlogged_.at(i)->count();
       ranges_cpu_seconds_ += count.effort.cpu_seconds;
       points[i] = {count.tally.shots, count.tally.errors,
@@ -146,7 +155,7 @@ bool LedRun::has_finished() const {
     return point.second->is_done() || (is_out_of_time() && !point.second->awaits_leases());
   };
   return (is_out_of_time(LeadPolicy::kWaitForLastLeases) || std::ranges::all_of(unlogged_, is_over)) &&
-         counts_.all_streams_done(*planned_);
+         (is_out_of_time() || dealer_.splits().is_done(planned_->tag)) && counts_.all_streams_done(*planned_);
 }
 
 }  // namespace seamgrid

@@ -61,7 +61,7 @@ void LeasedPoint::on_result(const RangeResult& result) {
 void LeasedPoint::count_prefix() {
   while (!is_done() && !ranges_.empty() && ranges_.begin()->second.result) {
     auto& [first, range] = *ranges_.begin();
-    const auto [lease, count] = *std::exchange(range.result, std::nullopt);
+    const auto [lease, count, split] = *std::exchange(range.result, std::nullopt);
     const Tally& tally = count.tally;
     // Only now is it known how many errors were left for it. If it ran past them, it is decoded again.
     const std::optional<uint64_t> left = prefix_.errors_left();
@@ -95,13 +95,15 @@ void LeasedPoint::adopt(const RangeCount& saved) {
 }
 
 void RangeDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& points) {
+  splits_.add_run(run, points);
   for (uint32_t i = 0; i < points.size(); ++i) {
-    if (const PlannedRun::Point& point = points[i]; point.shots)
+    if (const PlannedRun::Point& point = points[i]; point.shots && !point.split)
       points_.try_emplace({run, i}, Point{LeasedPoint(run, i, point), point.user});
   }
 }
 
 void RangeDealer::remove_run(RunTag run) {
+  splits_.remove_run(run);
   std::erase_if(points_, [&](const auto& point) { return point.first.first == run; });
 }
 
@@ -128,8 +130,9 @@ void RangeDealer::give_credit(Node& node, const Taker& taker, Time now) {
   node.credit = std::move(credit);
 }
 
-std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std::string, uint32_t>& weights,
+std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::string, uint32_t>& weights,
                                           Time now) {
+  std::vector<RangeLease> leases = splits_.deal(taker, weights, now);
   age_shares(now);
   const uint32_t most = taker.cores * JobPolicy::kLeasesPerCore;
   Node& node = nodes_.try_emplace(taker.node, Node{2 * taker.cores}).first->second;
@@ -142,14 +145,13 @@ std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std
                         }) != 0;
   node.window = std::clamp(was_late ? node.window / 2 : node.window, 1U, most);
   if (was_late)
-    return {};  // Or it would get those very leases again, and their counts would wait for it alone.
+    return leases;  // Or it would get those very leases again, and their counts would wait for it alone.
 
   std::map<std::string, std::vector<Point*>> wanting;
   for (auto& [key, point] : points_) {
     if (taker.runs.contains(key.first) && has_credit(point.user) && point.leased.wants_lease(now))
       wanting[point.user].push_back(&point);
   }
-  std::vector<RangeLease> leases;
   while (node.held.size() < node.window && !wanting.empty()) {
     const auto user = std::ranges::min_element(wanting, {}, [&](const auto& entry) {
       const auto weight = weights.find(entry.first);
@@ -169,6 +171,7 @@ std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std
 }
 
 void RangeDealer::on_result(NodeId from, const RangeResult& result) {
+  if (result.lease.split_size != 0) return splits_.on_result(from, result);
   const PointKey key{result.lease.run, result.lease.point};
   const auto point = points_.find(key);
   if (point != points_.end()) point->second.leased.on_result(result);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "job/job_plan.h"
+#include "job/lead/split_dealer.h"
 #include "job/range_lease.h"
 
 namespace seamgrid {
@@ -57,20 +58,17 @@ class LeasedPoint {
 /// weight, and equally among each user's points. It has no clock or socket of its own.
 class RangeDealer {
  public:
-  /// It leaves out the points that have streams.
+  /// It leaves out the points that have streams, and leaves those that are split to `splits`.
   void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
   void remove_run(RunTag run);
   /// By index among the run's points. Empty for an unknown run.
   std::map<uint32_t, LeasedPoint*> points_of(RunTag run);
 
-  struct Taker {
-    NodeId node = 0;
-    uint32_t cores = 1;
-    std::set<RunTag> runs;                     ///< That it may be given.
-    std::map<std::string, double> most_cores;  ///< That the points of the users who have a limit may take.
-  };
+  SplitDealer& splits() { return splits_; }
+
+  using Taker = LeaseTaker;
   /// As many as keep it busy until the next call. A user who isn't in `weights` has 1.
-  std::vector<RangeLease> deal(const Taker& taker, const std::map<std::string, uint32_t>& weights, Time now);
+  std::vector<RangeLease> deal(Taker taker, const std::map<std::string, uint32_t>& weights, Time now);
   void on_result(NodeId from, const RangeResult& result);
 
  private:
@@ -97,6 +95,7 @@ class RangeDealer {
   void age_shares(Time now);
   static void give_credit(Node& node, const Taker& taker, Time now);
 
+  SplitDealer splits_;
   std::map<PointKey, Point> points_;
   std::map<std::string, double> had_by_user_;
   std::map<NodeId, Node> nodes_;

@@ -37,6 +37,17 @@ void SplitPrefix::add(SplitOrder order, const SplitOutcome& outcome) {
   if (order.number < tally_.finished || order.size != tally_.size) return;
   if (!tally_.is_sized && !this->order(order.number)) return;
   waiting_.emplace(order.number, outcome);
+  add_waiting();
+}
+
+void SplitPrefix::adopt(const SplitTally& other) {
+  if (other.finished <= tally_.finished) return;
+  tally_ = other;
+  waiting_.erase(waiting_.begin(), waiting_.lower_bound(tally_.finished));
+  add_waiting();
+}
+
+void SplitPrefix::add_waiting() {
   while (!is_done() && waiting_.contains(tally_.finished))
     tally_.add(waiting_.extract(tally_.finished).mapped());
 }

@@ -23,8 +23,16 @@ class SplitPrefix {
   std::optional<SplitOrder> order(uint64_t number) const;
   /// In any order. One that it has already, or didn't order, changes nothing.
   void add(SplitOrder order, const SplitOutcome& outcome);
+  /// Goes on from another prefix of the same runs, if that is longer.
+  void adopt(const SplitTally& other);
+  /// For another entry of the same point.
+  void go_on_until(double max_relative_error) {
+    max_relative_error_ = std::min(max_relative_error_, max_relative_error);
+  }
 
  private:
+  void add_waiting();
+
   SplitTally tally_;
   double max_relative_error_;
   /// By number. Invariant: all are above `tally_.finished`, and of its size.

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "job/job_plan.h"
+#include "job/lead/taker.h"
+#include "job/range_lease.h"
+
+namespace seamgrid {
+
+/// Shares the generators' cores among the points that are split. A run may take an hour, so a generator is
+/// told at every visit of all the runs that it holds, and drops those of which it hears no more. An estimate
+/// is a `SplitPrefix`, so it depends on the seed alone. It has no clock or socket of its own.
+class SplitDealer {
+ public:
+  /// It takes only the points that are split.
+  void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
+  void remove_run(RunTag run);
+
+  bool is_done(RunTag run) const;
+  RangeCount count(RunTag run, uint32_t point) const;
+  /// At the pace of the cores that it has now. Infinite while there is no telling.
+  double seconds_left(RunTag run, uint32_t point) const;
+  /// Goes on from what another lead has saved, if that is more.
+  void adopt(RunTag run, uint32_t point, const RangeCount& saved);
+
+  /// All that the taker holds from now on. A user who isn't in `weights` has 1. It takes what they use from
+  /// the users' `most_cores`.
+  std::vector<RangeLease> deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights, Time now);
+  void on_result(NodeId from, const RangeResult& result);
+
+ private:
+  using PointKey = std::pair<RunTag, uint32_t>;
+  struct Holding {
+    NodeId node = 0;
+    Time since;
+    Time told_at;
+  };
+  struct Point {
+    SplitPrefix prefix;
+    std::string user;
+    std::string failure;
+    /// By the run's number. Invariant after a deal: the prefix still orders each.
+    std::multimap<uint64_t, Holding> held;
+    uint64_t dealt = 0;  ///< No run from this one on has been.
+
+    bool wants(uint64_t number) const { return failure.empty() && prefix.order(number); }
+    /// The cores that one of its runs keeps busy from a visit to the next but one.
+    double load() const;
+    std::optional<uint64_t> next_for(NodeId node, Time now) const;
+  };
+  /// A user's last run on a node, which bounds when the next may start under a limit of less than a core.
+  struct LastRun {
+    Time since;
+    double seconds = 0;
+  };
+
+  std::map<PointKey, Point> points_;
+  std::map<std::pair<NodeId, std::string>, LastRun> last_runs_;
+};
+
+}  // namespace seamgrid

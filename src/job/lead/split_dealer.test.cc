@@ -1,0 +1,73 @@
+#include "job/lead/split_dealer.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "job/policy.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr RunTag kRun = 7;
+
+SplitOutcome outcome_of(SplitOrder order) {
+  return {1e-12 * static_cast<double>(1 + RoundRandom::mix(order.number, order.size) % 20), 1, 2};
+}
+
+SplitDealer dealer_of(double max_relative_error) {
+  SplitDealer dealer;
+  dealer.add_run(kRun, {{.user = "ada", .split = SplitPrefix({}, max_relative_error)}});
+  return dealer;
+}
+
+RangeResult result_of(const RangeLease& lease) {
+  return {lease, {}, outcome_of({lease.first, lease.split_size})};
+}
+
+TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsARun) {
+  SplitPrefix alone({}, 0.05);
+  while (!alone.is_done()) {
+    const SplitOrder order = alone.order(alone.tally().finished).value();
+    alone.add(order, outcome_of(order));
+  }
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    SplitDealer dealer = dealer_of(0.05);
+    std::vector<RangeCount> saved(1);
+    std::vector<RangeLease> old;
+    Time now;
+    for (int visit = 0; visit < 100000 && !dealer.is_done(kRun); ++visit, now += JobPolicy::kVisitEvery) {
+      LeaseTaker taker{static_cast<NodeId>(visit % (visit < 10 ? 4 : 3)), 2, {kRun}};
+      for (const RangeLease& lease : dealer.deal(taker, {}, now)) {
+        old.push_back(lease);
+        if (taker.node != 0 && random() % 3 == 0) dealer.on_result(taker.node, result_of(lease));
+      }
+      if (seed % 2 == 0) continue;
+      if (random() % 10 == 0) dealer.on_result(1, result_of(old[random() % old.size()]));
+      if (random() % 20 == 0) saved.push_back(dealer.count(kRun, 0));
+      if (random() % 100 == 0) dealer = dealer_of(0.05);
+      dealer.adopt(kRun, 0, saved[random() % saved.size()]);
+    }
+    const SplitTally tally = dealer.count(kRun, 0).split.value();
+    EXPECT_EQ(tally.fields(), alone.tally().fields()) << seed;
+  }
+}
+
+TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
+  for (const double limit : {0.5, 2.0}) {
+    SplitDealer dealer = dealer_of(0);
+    std::map<uint64_t, Time> started;
+    for (Time now; now < Time() + from_seconds(400); now += JobPolicy::kVisitEvery) {
+      LeaseTaker taker{1, 8, {kRun}, {{"ada", limit}}};
+      for (const RangeLease& lease : dealer.deal(taker, {}, now)) {
+        if (now >= started.try_emplace(lease.first, now).first->second + from_seconds(2))
+          dealer.on_result(1, result_of(lease));
+      }
+    }
+    EXPECT_NEAR(dealer.count(kRun, 0).split.value().seconds / 400 / limit, 0.93, 0.08);
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,103 @@
+#include "job/split_workers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/thread_rank.h"
+#include "job/policy.h"
+#include "sweep/check/reference_sampler.h"
+#include "sweep/splitting/splitter.h"
+
+namespace seamgrid {
+
+/// It lasts while any of its tasks does.
+struct SplitWorkers::Point {
+  explicit Point(LeasedWork first) : work(std::move(first)) {}
+
+  const Splitter& built() {
+    const std::lock_guard lock(building);
+    if (splitter) return *splitter;
+    const PlannedRun::Point& point = work.run->points.at(work.lease.point);
+    ShotSource source = point.shots.value();
+    source.device = (*work.devices)[point.device];
+    return splitter.emplace(source, work.devices->tables(point.device));
+  }
+
+  const LeasedWork work;
+  std::mutex building;
+  std::optional<Splitter> splitter;
+};
+
+void SplitWorkers::add(const LeasedWork& work) {
+  const RangeLease& lease = work.lease;
+  const std::lock_guard lock(mutex_);
+  try {
+    while (threads_.size() < most_threads_)
+      threads_.emplace_back([this](const std::stop_token& stop) { this->work(stop); });
+  } catch (const std::system_error& error) {
+    if (threads_.empty())
+      return spdlog::debug("a run of splitting is left for another machine: {}", error.what());
+  }
+  const auto sibling = tasks_.lower_bound({lease.run, lease.point, 0});
+  const bool has_sibling = sibling != tasks_.upper_bound({lease.run, lease.point, UINT64_MAX});
+  std::shared_ptr<Task>& task = tasks_[{lease.run, lease.point, lease.first}];
+  if (!task) {
+    task = std::make_shared<Task>();
+    task->lease = lease;
+    task->point = has_sibling ? sibling->second->point : std::make_shared<Point>(work);
+    queue_.push_back(task);
+    added_.notify_one();
+  }
+  task->wanted_until = Clock::now() + JobPolicy::kLeaseLifetime;
+  if (task->result) results_.push_back(*task->result);
+}
+
+void SplitWorkers::keep_only(const std::map<RunTag, uint32_t>& runs) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, task] : tasks_) {
+    if (!runs.contains(task->lease.run)) task->wanted_until = Time::min();
+  }
+  drop_unwanted();
+}
+
+void SplitWorkers::drop_unwanted() {
+  std::erase_if(tasks_, [](const auto& task) { return task.second->result && task.second->is_unwanted(); });
+}
+
+std::vector<RangeResult> SplitWorkers::take_results() {
+  const std::lock_guard lock(mutex_);
+  drop_unwanted();
+  return std::exchange(results_, {});
+}
+
+double SplitWorkers::cpu_seconds() const { return cpu_seconds_; }
+
+void SplitWorkers::work(const std::stop_token& stop) {
+  set_thread_rank(ThreadRank::kSpare);
+  for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !queue_.empty(); });) {
+    const std::shared_ptr task = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    std::optional<RangeResult> result = run(*task, stop);
+    lock.lock();
+    task->result = std::move(result);
+    if (!task->result) tasks_.erase({task->lease.run, task->lease.point, task->lease.first});
+  }
+}
+
+std::optional<RangeResult> SplitWorkers::run(const Task& task, const std::stop_token& stop) try {
+  double noted = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+  const auto gives_up = [&] {
+    const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+    cpu_seconds_ += now - std::exchange(noted, now);
+    return stop.stop_requested() || task.is_unwanted();
+  };
+  const auto outcome = task.point->built().run({task.lease.first, task.lease.split_size}, gives_up);
+  return outcome ? std::optional(RangeResult{task.lease, {}, outcome}) : std::nullopt;
+} catch (const Error& error) {
+  return RangeResult{task.lease, {.failure = error.what()}};
+} catch (const std::exception& error) {
+  spdlog::warn("a run of splitting is left for another machine: {}", error.what());
+  return std::nullopt;
+}
+
+}  // namespace seamgrid
