@@ -230,6 +230,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     slice_.grow();
     start_exchange(Heading::kStride);
     write_letters();
+    slice_.catch_up();
   }
 
   /// Passes reports up the tree, and its verdict down.

@@ -26,10 +26,12 @@ void QuietTree::start_half_pass() {
 void QuietTree::add(uint32_t from, const QuietReport& report) {
   const size_t place = from == slice_ ? 0 : std::ranges::find(children_, from) - children_.begin() + 1;
   std::optional<QuietReport>& latest = reports_.at(place);
-  if (!latest || latest->last_news < report.last_news) latest = report;
+  if (latest && latest->last_news >= report.last_news) return;
+  latest = report;
+  has_changed_ = true;
 }
 
-std::optional<QuietReport> QuietTree::take_report() {
+std::optional<QuietReport> QuietTree::join_reports() {
   std::optional<QuietReport> run;
   for (const std::optional<QuietReport>& next : reports_) {
     if (!next || (run && run->last_news[kLater] != next->last_news[kEarlier])) return std::nullopt;

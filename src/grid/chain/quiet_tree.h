@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "grid/chain/news.h"
@@ -32,14 +33,19 @@ class QuietTree {
   /// From this slice, or from a child's subtree.
   void add(uint32_t from, const QuietReport& report);
   /// The subtree's, if it has a new one.
-  std::optional<QuietReport> take_report();
+  std::optional<QuietReport> take_report() {
+    return std::exchange(has_changed_, false) ? join_reports() : std::nullopt;
+  }
 
  private:
+  std::optional<QuietReport> join_reports();
+
   uint32_t slice_;
   uint32_t parent_ = 0;
   std::vector<uint32_t> children_;
   std::vector<std::optional<QuietReport>> reports_;  ///< This slice's, and then each child's.
   std::optional<QuietReport> taken_;
+  bool has_changed_ = false;  ///< Whether `reports_` has, since `take_report`.
 };
 
 }  // namespace seamgrid::chain

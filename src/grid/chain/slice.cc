@@ -132,6 +132,8 @@ void Slice::pair_again() {
   kernel::start_growth(*state_);
   state_->fills.reserve(singles_);
   name_singles();
+  weighed_ = state_->awake.size;
+  unweighed_claims_ = 0;
   is_peeling_ = waits_ = false;
   spanning_.clear();
   last_change_ = kLastWaitingTick;
@@ -186,8 +188,8 @@ void Slice::grow() {
   const size_t rows = state_->awake.size;
   state_->steps->grow(*state_);
   divert_claims();
-  kernel::wake_claimed(*state_);
-  enter_wakings();
+  wake_claimed();
+  if (state_->tables->has_hubs) enter_wakings();  // Their other rows need labels.
   state_->steps->find_fills(*state_);
   drop_later_fills();
   list_wakings();
@@ -241,6 +243,7 @@ void Slice::hear_news(Side from, MessageReader letter) {
 
 void Slice::end_stride() {
   enter_wakings();
+  catch_up();
   const bool has_changed =
       merges_.size + news_.changed.size + heard_[kEarlier].size + heard_[kLater].size + wakings_.size() != 0;
   if (has_changed) {

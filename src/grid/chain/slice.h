@@ -36,6 +36,8 @@ class Slice {
 
   /// A stride, up to its exchange.
   void grow();
+  /// Does what the stride's letters didn't need. Call it instead of waiting for a neighbour's.
+  void catch_up();
   void end_stride();
   /// Whether nothing will change here without news from a neighbour.
   bool is_quiet() const {
@@ -120,6 +122,8 @@ class Slice {
   bool take_claim(uint32_t target, uint32_t label);
   void wake(uint32_t position);
   uint32_t add_waking(uint32_t position, uint32_t defects);
+  void wake_claimed();
+  void enter_rows(size_t begin);
   void enter_wakings();
   void list_wakings();
   void hear_wakings(Side from, std::span<const Woken> woken);
@@ -151,11 +155,14 @@ class Slice {
   kernel::Buffer<Border> borders_;  ///< By root: of a cluster, or while peeling of a tree.
   std::vector<CutOwner> cut_owners_;
   std::vector<uint32_t> spanning_;  ///< The roots with names on both cuts, but for the boundary.
+  size_t weighed_ = 0;  ///< If the tables are uniform, the awake rows from here on have no weights yet.
   bool waits_ = false;
   uint32_t last_change_ = 0;  ///< A tick.
 
   // The stride, or the peeling.
   uint32_t first_waking_ = 0;  ///< Its owner. The others follow.
+  size_t unweighed_claims_ =
+      0;  ///< So many rows at the end of `growing` are the awake ones from `weighed_` on.
   std::vector<Waking> wakings_;
   size_t entered_ = 0;                       ///< The kernel has the rows of the wakings before this.
   std::array<std::vector<Woken>, 2> woken_;  ///< To tell.

@@ -98,6 +98,29 @@ uint32_t Slice::add_waking(uint32_t position, uint32_t defects) {
   return owner;
 }
 
+void Slice::wake_claimed() {
+  if (state_->claims.size == 0) return void(state_->sleepers.size = 0);
+  const size_t begin = state_->growing.size;
+  state_->steps->settle_claims(*state_);
+  enter_rows(begin);
+  unweighed_claims_ = state_->growing.size - begin;
+  state_->steps->rouse_sleepers(*state_);
+}
+
+/// Nothing needs a row's weights before the next stride, but a hub's shape is needed at once.
+void Slice::enter_rows(size_t begin) {
+  state_->tables->is_uniform ? state_->steps->enter(*state_, begin) : kernel::wake_rows(*state_, begin);
+}
+
+void Slice::catch_up() {
+  kernel::RowList& awake = state_->awake;
+  if (!state_->tables->is_uniform || weighed_ == awake.size) return;
+  kernel::weigh_rows(*state_, awake, weighed_);
+  const size_t claims = std::exchange(unweighed_claims_, 0);
+  std::copy_n(&awake.weights[weighed_], claims, &state_->growing.weights[state_->growing.size - claims]);
+  weighed_ = awake.size;
+}
+
 void Slice::enter_wakings() {
   if (entered_ == wakings_.size()) return;
   kernel::RowList& rows = state_->growing;
