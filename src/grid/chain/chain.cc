@@ -12,6 +12,9 @@ namespace seamgrid {
 namespace chain {
 namespace {
 
+/// From so many times its least rounds, a slice gains more by pairing in one sweep than a wider halo costs.
+constexpr uint32_t kThickSlice = 32;
+
 /// Where a box lies in its chain. If there are two chains, the two boxes of a slice are *twins*.
 struct Place {
   Place(const Model& model, const Split& window, BoxIndex box) {
@@ -21,6 +24,8 @@ struct Place {
     halo = least_slice_rounds(model);
     const uint64_t rounds = window.slab.rounds();
     slices = std::clamp<uint64_t>(rounds / halo, 1, window.shape.units() / chains);
+    is_thick = rounds / slices >= kThickSlice * halo;
+    halo += is_thick ? Slice::kPairingRounds : 0;
     // Each slice has its least rounds, and a share of the rest. Twins go at the pace of the slower.
     uint64_t before = 0;
     uint64_t through = 0;
@@ -51,6 +56,7 @@ struct Place {
 
   uint32_t chains, chain;
   uint32_t slices, slice;
+  bool is_thick;  ///< Whether the halo is wide enough for both pairings, which then need no letter.
   uint32_t halo;
   RoundRange own;
   RoundRange input;
@@ -129,7 +135,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     const Slab& slab = window.slab;
     slice_.load(state, *window.model,
                 {slab.shot_length, slab.begin + place_.input.begin, slab.begin + place_.input.end}, defects,
-                {cut(kEarlier), cut(kLater)});
+                {cut(kEarlier), cut(kLater)}, place_.is_thick);
   }
 
   void receive(BoxIndex from, ByteView message) override {
@@ -173,7 +179,12 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     now_ = {.pass = static_cast<uint16_t>(now_.pass + 1), .kind = Heading::kLeftovers};
     part_ = pass.part;
     last_news_ = {};
-    counts_.defects_grown += slice_.pair(pass);
+    counts_.defects_grown += slice_.defects(pass.part);
+    if (place_.is_thick) {
+      slice_.pair_alone(pass);
+      return start_stride();
+    }
+    slice_.pair(pass);
     start_exchange(Heading::kLeftovers);
     for (const Side side : kSides) {
       if (!place_.has_cut(side)) continue;

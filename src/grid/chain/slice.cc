@@ -39,7 +39,7 @@ uint32_t Slice::round_start(uint32_t round) const {
 }
 
 void Slice::load(kernel::State& state, const KernelModel& model, const Slab& slab, RoundsView defects,
-                 std::array<std::optional<uint32_t>, 2> cuts) {
+                 std::array<std::optional<uint32_t>, 2> cuts, bool pairs_alone) {
   state_ = &state;
   kernel::start_batch(*state_, model.kernel_tables());
   state_->may_shorten_labels = true;
@@ -65,6 +65,7 @@ void Slice::load(kernel::State& state, const KernelModel& model, const Slab& sla
     choosing.end = round_start(*round + 2);
     chosen.end = round_start(*round + 3);
   }
+  if (pairs_alone) return;
   for (const Part part : {Part::kFirst, Part::kSecond}) set_fringe_aside(part, choosing, chosen);
 }
 
@@ -80,7 +81,12 @@ void Slice::set_fringe_aside(Part which, Range choosing, Range chosen) {
   part.defects.size = kept.size();
 }
 
-size_t Slice::pair(const HalfPass& pass) {
+void Slice::pair_alone(const HalfPass& pass) {
+  kernel::start_and_pair(*state_, pass);
+  start_growth();
+}
+
+void Slice::pair(const HalfPass& pass) {
   kernel::start_half_pass(*state_, pass);
   const auto set_cells = [cells = state_->cells](std::span<const uint32_t> positions, uint8_t cell) {
     for (const uint32_t position : positions) cells[position] = cell;
@@ -100,8 +106,6 @@ size_t Slice::pair(const HalfPass& pass) {
   set_cells({first, own.data()}, kernel::kEmpty);
   set_cells({own.data() + own.size(), first + left.size}, kernel::kEmpty);
   set_cells(own, kernel::kUnpaired);
-  keep_own(state_->hubs);
-  return state_->part->defects.size;
 }
 
 void Slice::write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const {
@@ -122,7 +126,12 @@ void Slice::hear_leftovers(Side cut, MessageReader letter) {
 // A defect past a cut that has a mate there still chooses, but nothing chooses it.
 void Slice::pair_again() {
   state_->steps->pair_marked(*state_);
+  start_growth();
+}
+
+void Slice::start_growth() {
   keep_own(*state_->unpaired);
+  keep_own(state_->hubs);
   kernel::PartState& part = *state_->part;
   part.toggle_count =
       state_->steps->keep_within({part.toggles.data(), part.toggle_count}, 16 * own_edges_.begin,

@@ -24,11 +24,13 @@ class Slice {
   /// `defects` has the rounds of `slab`, which reaches far enough past each cut for pairing and its backers.
   /// `cuts` are rounds of the slab, by side. The slice has `state` to itself until its edges are taken.
   void load(kernel::State& state, const KernelModel& model, const Slab& slab, RoundsView defects,
-            std::array<std::optional<uint32_t>, 2> cuts);
+            std::array<std::optional<uint32_t>, 2> cuts, bool pairs_alone);
+  size_t defects(Part part) const { return state_->parts[index_of(part)].defects.size; }
 
-  /// Starts a half-pass with its first pairing, and returns how many defects that took. It is exact from cut
-  /// to cut.
-  size_t pair(const HalfPass& pass);
+  /// Starts a half-pass with both pairings, if the slab reaches far enough for that.
+  void pair_alone(const HalfPass& pass);
+  /// Otherwise with the first, which is exact from cut to cut.
+  void pair(const HalfPass& pass);
   /// Appends the defects that are left over in these rounds of the slab, counted from a cut.
   void write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const;
   void hear_leftovers(Side cut, MessageReader letter);
@@ -108,6 +110,7 @@ class Slice {
   /// The places of those items, in `scratch_`.
   std::span<uint32_t> find_outside(const uint32_t* items, size_t size, Range range);
   void keep_own(kernel::RowList& rows) const;
+  void start_growth();
   void name_singles();
   void start_exchange();
   void hear_news(Side from, MessageReader letter);
