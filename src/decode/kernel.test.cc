@@ -311,7 +311,9 @@ TEST_F(KernelTest, GrowsOnlyTheEndsOfALongCluster) {
     if (round == 0 || round == kLength - 1) defects.items.push_back(0);
   }
   size_t most_growing = 0;
-  set_interrupter([&](Pause) { most_growing = std::max(most_growing, kernel.state().growing.size); });
+  set_interrupter([&](Pause pause) {
+    if (pause == Pause::kInLongGrowth) most_growing = std::max(most_growing, kernel.state().growing.size);
+  });
   EXPECT_EQ(decode_alone(model, kDefaultRule, {{kLength, 0, kLength}, defects}).value().size(), kLength - 1);
   set_interrupter(nullptr);
   EXPECT_GT(most_growing, 0);

@@ -88,7 +88,7 @@ std::vector<Units::Running> LocalUnits::running() const {
   std::vector<Running> running;
   running.reserve(running_.size());
   for (const Gang* gang : running_)
-    running.push_back({gang->attempt, std::max(*gang->started, gang->last_step)});
+    running.push_back({gang->attempt, std::max(*gang->started, gang->last_step), !gang->is_queued});
   return running;
 }
 
@@ -165,7 +165,7 @@ void LocalUnits::note_steps(Gang& gang, Time now) {
     if (entry.worker && !entry.answered)
       steps += backplane_.signs(*entry.worker).steps.load(std::memory_order_relaxed);
   }
-  if (std::exchange(gang.steps, steps).value_or(steps) != steps) gang.last_step = now;
+  if (std::exchange(gang.steps, steps) != steps) gang.last_step = now;
 }
 
 void LocalUnits::close(Gang& gang, Entry& entry) {

@@ -80,8 +80,9 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
   const Duration box = from_seconds(std::lerp(to_seconds(kIdleBox), to_seconds(kBusyBox), busyness));
   const double affordable =
       std::min<double>(1 + (kFullLoad / std::max(pool.busy, 1e-3) - 1) / kWorkPerBox, pool.units);
-  const double wanted =
-      std::min(boxes_of(box, cost, pool), std::max<double>(std::round(idleness * affordable), kNarrowGrid));
+  const double spare = (kFullLoad - pool.busy) * pool.units;
+  const double wanted = std::min(boxes_of(box, cost, pool),
+                                 std::max<double>({std::round(idleness * affordable), spare, kNarrowGrid}));
   const GridShape needed = narrowest(rule, cost, pool);
   return wanted < needed.units() + 1
              ? needed

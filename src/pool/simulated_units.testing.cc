@@ -32,7 +32,8 @@ std::vector<Units::Running> SimulatedUnits::running() const {
   std::vector<Running> running;
   for (const Unit& unit : units) {
     for (const std::optional<Order>* held : {&unit.prompt, &unit.bulk}) {
-      if (*held) running.push_back({(*held)->attempt, gangs_.at((*held)->attempt).started.value()});
+      if (*held)
+        running.push_back({(*held)->attempt, gangs_.at((*held)->attempt).started.value(), shows_steps});
     }
   }
   return running;
@@ -72,7 +73,9 @@ void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
     std::optional<Order>& order = unit.prompt ? unit.prompt : unit.bulk;
     Duration& spent = unit.prompt ? unit.prompt_spent : unit.bulk_spent;
     if (unit.stopped || !order) continue;
-    if (!unit.prompt || may_run(*order)) spent += step;
+    const bool moves = !unit.prompt || may_run(*order);
+    if (moves) spent += step;
+    if (moves && shows_steps) gangs_.at(order->attempt).started = now;
     Answer answer{
         .attempt = order->attempt, .cpu_ns = static_cast<uint64_t>(spent.count()), .box = order->box()};
     answer.starved_ns = static_cast<uint64_t>(static_cast<double>(answer.cpu_ns) * starvation);

@@ -25,6 +25,7 @@ class SimulatedUnits final : public Units {
   uint32_t count() const override { return units.size(); }
   uint32_t responsive() const override;
   Duration backlog(Priority priority) const override;
+  bool is_quick(Time) const override { return !is_slow; }
   bool accept(const PoolModel&, Time) override { return true; }
   void start(std::vector<Order> orders, Priority priority, Time now) override;
   std::vector<Running> running() const override;
@@ -40,8 +41,10 @@ class SimulatedUnits final : public Units {
 
   std::vector<Unit> units;
   std::map<Priority, size_t> orders_by_priority;
-  bool is_remote = false;   ///< Its backlog includes running orders, as a `Borrower`'s does.
-  double slowness = 1;      ///< Orders take this many times as long as they expect.
+  bool is_remote = false;  ///< Its backlog includes running orders, as a `Borrower`'s does.
+  double slowness = 1;     ///< Orders take this many times as long as they expect.
+  bool is_slow = false;
+  bool shows_steps = false;
   double box_slowness = 1;  ///< Boxes take this many times that.
   double starvation = 0;    ///< The waits for a core that units report, over their CPU time.
 

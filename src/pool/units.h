@@ -34,7 +34,8 @@ class Units {
 
   struct Running {
     AttemptId attempt = 0;
-    Time since;  ///< When a unit last took one of its orders, or its grid last moved, as far as is known.
+    Time since;  ///< When a unit last took one of its orders, or it last moved, as far as is known.
+    bool shows_steps = false;  ///< Whether all its orders are taken, and each step of the kernel is a move.
   };
 
   virtual ~Units() = default;
@@ -44,6 +45,8 @@ class Units {
   virtual uint32_t responsive() const = 0;
   /// The expected cost of the orders that an order of this priority would wait behind.
   virtual Duration backlog(Priority priority) const = 0;
+  /// Whether they have lately answered in time for a stream with a clock.
+  virtual bool is_quick(Time /*now*/) const { return true; }
   /// Whether they would take orders for this model now. Asking may start to send it to them.
   virtual bool accept(const PoolModel& model, Time now) = 0;
 

@@ -237,6 +237,7 @@ bool grow_clusters(State& state, uint32_t last_tick, const std::function<bool()>
   for (bool waits = false; waits || state.growing.size != 0;) {
     if (state.tick >= last_tick) return false;
     start_stride(state);
+    allow_interruption(Pause::kBetweenSteps);
     if (state.tick >= kLongGrowth && state.tick % kTicksBetweenPauses < state.stride) [[unlikely]] {
       allow_interruption(Pause::kInLongGrowth);
       if (state.tick - state.stride < kLongGrowth && is_hopeless && is_hopeless()) return false;

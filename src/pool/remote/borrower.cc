@@ -71,6 +71,9 @@ void Borrower::on_message(Answer answer) {
   const auto sent = unanswered_.extract({answer.attempt, answer.box});
   if (!sent) throw Error("it answered attempt {}, which it never got", answer.attempt);
   backlogs_[static_cast<size_t>(sent.mapped().priority)] -= sent.mapped().cost;
+  const Duration silence = loop_.now() - std::max(sent.mapped().at, last_outcome_);
+  if (sent.mapped().priority != Priority::kBulk && silence > 2 * sent.mapped().cost + policy::kLongestBox)
+    slow_until_ = loop_.now() + policy::kRestAfterSilence;
   if (answer.outcome) last_outcome_ = loop_.now();
   if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.

@@ -25,6 +25,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   uint32_t responsive() const override { return units_; }
   /// All of that priority that is unanswered, since the other's queue can't be seen.
   Duration backlog(Priority priority) const override { return backlogs_[static_cast<size_t>(priority)]; }
+  bool is_quick(Time now) const override { return now >= slow_until_; }
   bool accept(const PoolModel& model, Time now) override;
   void start(std::vector<Order> orders, Priority priority, Time now) override;
   std::vector<Running> running() const override;
@@ -65,6 +66,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   /// while it gives results.
   Time last_outcome_;
   Time rests_until_;
+  Time slow_until_;
   bool owes_a_word_ = false;  ///< It has said nothing since an attempt was cancelled, and may be paused.
   Unanswered unanswered_;
   std::array<Duration, kPriorities.size()> backlogs_{};  ///< Of `unanswered_`.

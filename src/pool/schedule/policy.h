@@ -41,7 +41,8 @@ constexpr Duration kIdleBox = microseconds(100);
 constexpr Duration kBusyBox = microseconds(1000);
 /// The share of the units' time from which a pool is busy.
 constexpr double kBusyLoad = 0.1;
-/// A busy pool cuts a window into this many boxes at most, unless they would be longer than `kLongBox`.
+/// A busy pool cuts a window for the units that it has to spare, or else into this many boxes at most, unless
+/// they would be longer than `kLongBox`.
 constexpr uint32_t kNarrowGrid = 2;
 constexpr Duration kLongBox = milliseconds(8);
 /// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
@@ -70,14 +71,19 @@ constexpr Duration kClockMemory = std::chrono::seconds(10);
 constexpr Duration kShortWait = microseconds(300);
 
 /// How long a box polls for its neighbours before it sleeps. If that is less than a wake-up takes, the
-/// neighbour falls asleep in its turn, and each of a window's hundred exchanges costs one.
-constexpr Duration kSpinForNeighbours = microseconds(500);
+/// neighbour falls asleep in its turn, and each of a window's hundred exchanges costs one. A busy host
+/// takes a millisecond or two to wake a virtual core.
+constexpr Duration kSpinForNeighbours = milliseconds(2);
 
 // Late and dead units.
 
-/// An attempt is late after twice its expected time and this much. Both double with each attempt. A grid's
-/// time counts from its last step, since retrying one that is only slow would throw its work away.
+/// An attempt is late when twice its expected time and this much have passed since its last step: retrying
+/// one that is only slow would waste its work. Both double with each attempt. A late grid is cancelled.
 constexpr Duration kTimeout = milliseconds(10);
+/// None of the kernel's steps takes half of an order's time. So after that half and this much without one, a
+/// core has stalled, and a window's second attempt starts beside its first. journal/grids-in-service.md.
+constexpr Duration kStall = milliseconds(2);
+static_assert(kSpinForNeighbours <= kStall && kStall < kTimeout);
 /// The same where the system may starve a worker, or a grid that was asked for would start from nothing.
 constexpr Duration kLongTimeout = milliseconds(250);
 /// A task that was late this often is probably a giant that didn't look like one. It is then bulk.
@@ -109,6 +115,9 @@ constexpr double kMostLoadToLend = 0.5;
 constexpr Duration kRestAfterRefusal = std::chrono::minutes(1);
 /// A lender that declines is busy, and each order offered to it costs the network a window.
 constexpr Duration kRestAfterDecline = milliseconds(100);
+/// One that leaves a window with a clock unanswered for twice its time and `kLongestBox` is slow or stalls,
+/// and gets no more of them for this long.
+constexpr Duration kRestAfterSilence = std::chrono::seconds(3);
 /// Boxes give their units back if their borrower is silent for twice their expected time and this much.
 constexpr Duration kSilentBorrower = std::chrono::seconds(1);
 /// Larger windows stay at home, which keeps the frames between machines small.

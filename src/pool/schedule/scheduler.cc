@@ -132,7 +132,8 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
   for (Units* const lender : lenders_) {
     const Duration per_unit = std::max(kBorrowedPerUnit, task.cost);
     const bool has_room = lender->backlog(priority_abroad(task)) < per_unit * lender->responsive();
-    if (has_room && lender->accept(*task.source->model, now)) return lender;
+    const bool will_do = lender->is_quick(now) || task.options().background || has_no_units(now);
+    if (has_room && will_do && lender->accept(*task.source->model, now)) return lender;
   }
   return nullptr;
 }
@@ -211,7 +212,7 @@ void Scheduler::clear_the_way(Time now) {
 
 void Scheduler::withdraw_queued_grids(Time now) {
   std::set<AttemptId> queued = requested_;
-  for (const auto& [id, since] : local_.running()) queued.erase(id);
+  for (const Units::Running& running : local_.running()) queued.erase(running.attempt);
   for (const AttemptId id : queued) {
     const TaskPtr task = attempts_.at(id).task;
     abandon(id, now);
@@ -267,6 +268,10 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
                                       .queued = now,
                                       .unanswered = boxes,
                                       .result = {.units = boxes}};
+  // A giant stalls on fresh memory, as its second attempt would too.
+  const PoolModel& model = *task->source->model;
+  if (task->attempts == 0 && !is_slow && model.model().suits_kernel() && !model.planner().outgrows_cache())
+    attempt.longest_step = kStall + task->cost / boxes / 2;
   if (boxes > 1) {
     attempt.outcomes.resize(boxes);
     attempt.round_times.resize(boxes);
@@ -376,15 +381,17 @@ void Scheduler::finish(Task& task, TaskResult result, Time now) {
   on_result(std::move(result));
 }
 
-std::set<AttemptId> Scheduler::late_attempts(Time now) const {
-  std::set<AttemptId> late;
+std::map<AttemptId, Scheduler::Lateness> Scheduler::late_attempts(Time now) const {
+  std::map<AttemptId, Lateness> late;
   const auto is_late = [&](const Attempt& attempt, Time since) {
-    return attempt.live && !attempt.retried && now - since >= attempt.timeout;
+    return attempt.live && now - since >= attempt.timeout;
   };
   const auto look_at = [&](const Units& machine) {
-    for (const auto& [id, since] : machine.running()) {
-      const auto attempt = attempts_.find(id);  // It may be a borrower's.
-      if (attempt != attempts_.end() && is_late(attempt->second, since)) late.insert(id);
+    for (const auto& [id, since, shows_steps] : machine.running()) {
+      const auto found = attempts_.find(id);  // It may be a borrower's.
+      if (found == attempts_.end() || !found->second.live) continue;
+      if (shows_steps && now - since >= found->second.longest_step) late.emplace(id, Lateness::kStalled);
+      if (is_late(found->second, since)) late[id] = Lateness::kLate;
     }
   };
   look_at(local_);
@@ -392,7 +399,8 @@ std::set<AttemptId> Scheduler::late_attempts(Time now) const {
   // Retrying what is still in the queue gains nothing, unless it can go to another machine.
   if (lenders_.empty() || !has_no_units(now)) return late;
   for (const auto& [id, attempt] : attempts_) {
-    if (is_late(attempt, attempt.queued) && lender_for(*attempt.task, now) != nullptr) late.insert(id);
+    if (is_late(attempt, attempt.queued) && lender_for(*attempt.task, now) != nullptr)
+      late[id] = Lateness::kLate;
   }
   return late;
 }
@@ -407,19 +415,22 @@ void Scheduler::tick(Time now) {
   if (late_windows_ == LateWindows::kWait) return;
   retries_paid_at_ = std::max(retries_paid_at_, now);
   bool grid_has_stalled = false;
-  for (const AttemptId id : late_attempts(now)) {
-    if (retries_paid_at_ > now + kRetryCredit) break;
+  for (const auto& [id, lateness] : late_attempts(now)) {
     Attempt& attempt = attempts_.at(id);
     const TaskPtr task = attempt.task;
-    retries_paid_at_ += std::min(task->cost / units(), kLongestBox) * kWorkPerRetry;
+    // Stalls leave half of the credit to what is late.
+    const Duration credit = lateness == Lateness::kLate ? kRetryCredit : kRetryCredit / 2;
+    const bool is_new = !attempt.retried;
+    if (is_new && retries_paid_at_ > now + credit) continue;
+    if (is_new) retries_paid_at_ += std::min(task->cost / units(), kLongestBox) * kWorkPerRetry;
     attempt.retried = true;
     // The boxes of a grid would hold their units while they wait.
-    if (attempt.result.units > 1) abandon(id, now);
+    if (attempt.result.units > 1 && lateness == Lateness::kLate) abandon(id, now);
     if (attempt.result.units > 1 && task->options().grid) {
       grid_has_stalled = true;
       note_shortage(*task, now);
     }
-    if (!task->waiting) place(task, now);
+    if (is_new && !task->waiting) place(task, now);
   }
   if (grid_has_stalled) withdraw_queued_grids(now);
 }

@@ -63,6 +63,7 @@ class Scheduler {
     TaskPtr task;
     std::vector<Part> parts;  ///< In order, without those of lenders that were dropped.
     Duration timeout{};
+    Duration longest_step = Duration::max();
     Time queued;
     bool live = true;
     bool retried = false;
@@ -74,6 +75,8 @@ class Scheduler {
     Bytes code;                                  ///< Empty. The outcomes will be joined there.
     TaskResult result;
   };
+
+  enum class Lateness : uint8_t { kStalled, kLate };
 
   void place(const TaskPtr& task, Time now);
   PoolLoad load_for(const Task& task, Time now) const;
@@ -97,7 +100,7 @@ class Scheduler {
              Time now);
   void on_mishap(AttemptId id, Mishap mishap, Time now);
   /// The oldest first.
-  std::set<AttemptId> late_attempts(Time now) const;
+  std::map<AttemptId, Lateness> late_attempts(Time now) const;
   void abandon(AttemptId id, Time now);
   void finish(Task& task, TaskResult result, Time now);
 

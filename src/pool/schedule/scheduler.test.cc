@@ -135,6 +135,34 @@ TEST_F(SchedulerTest, AStalledGridFreesItsUnitsAndIsRetriedOnFewer) {
   EXPECT_EQ(std::ranges::count_if(local_.units, [](const auto& unit) { return unit.prompt.has_value(); }), 1);
 }
 
+TEST_F(SchedulerTest, AWindowWhoseCoreStallsIsSoonTriedBesideItAndTheFirstToEndWins) {
+  local_ = SimulatedUnits(8);
+  local_.shows_steps = true;
+  add_load(1.6, milliseconds(1), {.owner = 1});
+  const auto stalled_for = [&](Duration stall, DecodeOptions options) {
+    run_for(milliseconds(500));
+    const Record& window = submit(milliseconds(9), std::move(options));
+    run_for(milliseconds(1));
+    auto& unit = *std::ranges::find_if(
+        local_.units, [](const auto& each) { return each.prompt && each.prompt->owner == 0; });
+    unit.stopped = true;
+    run_for(stall);
+    unit.stopped = false;
+    run_for(milliseconds(20));
+    return window;
+  };
+  EXPECT_LT(stalled_for({}, {}).took, milliseconds(3));
+  EXPECT_LT(stalled_for({}, {.grid = kOneUnit}).took, milliseconds(10));
+  EXPECT_EQ(scheduler_.retries(), 0);
+  EXPECT_EQ(stalled_for(milliseconds(6), {}).result.value().units, 4);
+  EXPECT_EQ(scheduler_.retries(), 1);
+  const Duration on_grid = stalled_for(milliseconds(50), {}).took;
+  const Duration whole = stalled_for(milliseconds(50), {.grid = kOneUnit}).took;
+  EXPECT_LT(on_grid, milliseconds(12));
+  EXPECT_LT(on_grid, whole);
+  EXPECT_LT(whole, milliseconds(19));
+}
+
 TEST_F(SchedulerTest, AGridThatWasAskedForWaitsLongerForAStoppedUnit) {
   const Record& window = submit(milliseconds(2), {.grid = GridShape{2, 1, 1}});
   run_for(microseconds(100));
@@ -463,6 +491,17 @@ TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {
   run_for(milliseconds(500));
   EXPECT_GT(fast.served, milliseconds(2900));
   EXPECT_LT(fast.worst, milliseconds(30));
+}
+
+TEST_F(SchedulerTest, AStreamWithAClockDoesNotBorrowFromASlowMachine) {
+  scheduler_.set_lenders({&lender_});
+  lender_.is_slow = true;
+  add_load(6, milliseconds(1), {});
+  run_for(milliseconds(300));
+  EXPECT_TRUE(lender_.orders_by_priority.empty());
+  lender_.is_slow = false;
+  run_for(milliseconds(10));
+  EXPECT_FALSE(lender_.orders_by_priority.empty());
 }
 
 TEST_F(SchedulerTest, AUserWithMoreStreamsThanMachinesDoesNotBorrow) {

@@ -47,7 +47,7 @@ inline constexpr std::array kCrashSignals{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGF
 
 /// What a worker and its pool tell each other in the midst of an order.
 struct WorkerSigns {
-  /// Counts its boxes' steps and its pauses in long growth, so that the pool can tell slow work from stalled.
+  /// Counts the steps of its boxes and of its kernel, so that the pool can tell slow work from stalled.
   std::atomic<uint32_t> steps;
   std::atomic<bool> has_crashed;     ///< The fault that ends its unit was on its thread.
   std::atomic<AttemptId> cancelled;  ///< The last of its orders that the pool gave up.

@@ -31,6 +31,8 @@ std::optional<Duration> budget_of(const Order& order) {
   const BoxJob* const box = std::get_if<BoxJob>(&order.work);
   if (box != nullptr ? box->effort != Effort::kBounded : !std::holds_alternative<Job>(order.work))
     return std::nullopt;
+  // One window may take many times the trials of the next, so only the harm to others bounds them.
+  if (order.rule == Rule::kEnsemble) return policy::kLongestBox;
   return 2 * std::chrono::nanoseconds(order.expected_ns) + policy::kOverrun;
 }
 
@@ -95,9 +97,8 @@ bool Worker::run_next_order() {
 void Worker::on_pause(Pause pause) {
   WorkerSigns& signs = backplane_.signs(id_);
   if (signs.cancelled.load(std::memory_order_relaxed) == attempt_) throw Interrupted{};
-  if (pause != Pause::kInLongGrowth) return;
-  signs.steps.fetch_add(1, std::memory_order_relaxed);
-  if (budget_ && meter_.cpu_so_far() > *budget_) throw Interrupted{};
+  signs.steps.store(signs.steps.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (pause == Pause::kInLongGrowth && budget_ && meter_.cpu_so_far() > *budget_) throw Interrupted{};
 }
 
 Answer Worker::run_whole(const Order& order) {
