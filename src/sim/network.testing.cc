@@ -35,6 +35,7 @@ struct Wires::Pipe : std::enable_shared_from_this<Pipe> {
 
   void push(Kind kind, std::vector<Bytes> frames = {}, size_t bytes = 0) {
     unacknowledged += bytes;
+    is_dialled |= kind == Kind::kSyn;
     Duration delay = wires.delay(from, to) * (kind == Kind::kSyn ? 3 : 1);
     if (const uint64_t rate = bytes_per_s()) {
       free_at = std::max(free_at, wires.world_.now()) + from_seconds(double(bytes) / double(rate));
@@ -73,6 +74,7 @@ struct Wires::Pipe : std::enable_shared_from_this<Pipe> {
   Wires& wires;
   const HostId from;
   const HostId to;
+  bool is_dialled = false;  ///< By its sender.
   std::weak_ptr<Socket> sender;
   std::weak_ptr<Socket> receiver;
   std::deque<Packet> packets;  ///< Invariant: a delivery is scheduled if, and only if, there are any.
@@ -127,6 +129,8 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
   void receive(const std::shared_ptr<Pipe>& from, Pipe::Packet packet) {
     if (packet.frames.empty()) trickled_ += packet.bytes;
     if (const auto& tap = wires_.host(out_->from).tap_received) std::ranges::for_each(packet.frames, tap);
+    if (const auto& tap = wires_.host(out_->from).tap_served; tap && from->is_dialled)
+      std::ranges::for_each(packet.frames, tap);
     process_->run_input([weak = weak_from_this(), from, packet = std::move(packet)] {
       from->acknowledge(packet.bytes, kFirstRetransmission);
       // A handler may drop the last reference, and then hears no more.

@@ -34,6 +34,7 @@ class Wires {
     /// If these are set, they see each frame that it sends or receives, and may change it.
     std::function<void(Bytes&)> tap_sent;
     std::function<void(Bytes&)> tap_received;
+    std::function<void(const Bytes&)> tap_served;  ///< Sees those of connections that it has accepted.
   };
 
   Wires(World& world, const NetworkOptions& options);
