@@ -26,6 +26,9 @@ constexpr Duration kWindowTime = 500ms;
 /// It is stretched to cover what a commit takes on empty links, too. A longer wait was a stall, and says
 /// nothing of the next commit.
 constexpr Duration kLongestStretch = 1s;
+/// A commit waits so long for an append to carry it, if the last came within this time. It must be less than
+/// the time after which a replica with a tail begins to ask its peers.
+constexpr Duration kCommitWait = 100ms;
 /// A writer that has this much more than a replica's allowance waiting is being refused.
 constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
@@ -237,7 +240,8 @@ uint64_t Writer::cost_before(Index index) const {
   return slot == slots_.size() ? total_cost_ : slots_[slot].cost_before;
 }
 
-void Writer::send_append(const Follower& follower, Index from, Index to) const {
+void Writer::send_append(Follower& follower, Index from, Index to) const {
+  follower.lacks_commit &= to < commit_;
   Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest(), mark_at(to).hash};
   if (!follower.held) append.resumption = resumption_;
   append.entries.reserve(to - from);
@@ -245,11 +249,29 @@ void Writer::send_append(const Follower& follower, Index from, Index to) const {
   send(follower.node, std::move(append));
 }
 
-void Writer::send_sign_of_life(const Follower& follower, Index at) const {
+void Writer::send_commit(Follower& follower) const {
+  follower.lacks_commit = false;
+  send(follower.node, Commit{mark_at(commit_)});
+}
+
+void Writer::send_waiting_commits() {
+  commits_due_ = Time::max();
+  if (campaigning() || superseded()) return;  // A commit speaks for a quorum of the present placement.
+  for (Follower& follower : followers_) {
+    if (follower.lacks_commit) send_commit(follower);
+  }
+}
+
+void Writer::share_commits(const std::vector<NodeId>& readers) {
+  readers_ = readers;
+  send_waiting_commits();
+}
+
+void Writer::send_sign_of_life(Follower& follower, Index at) const {
   send_append(follower, at, at);
   // The append may wait long behind rounds, but a commit passes them. And a replica ends a move on a commit
   // that it has seen in its present run, when no new one may come.
-  if (established_ || placement().moving_to.empty()) send(follower.node, Commit{mark_at(commit_)});
+  if (established_ || placement().moving_to.empty()) send_commit(follower);
 }
 
 void Writer::expect_answer(Follower& follower, Time due) {
@@ -313,6 +335,9 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     if (placement().has_quorum(holds)) reached = candidate.held;
   }
   if (reached) {
+    const bool may_wait = !readers_.empty() && established_ && goal_ == Goal::kAppend &&
+                          placement().moving_to.empty() && now - last_commit_ < kCommitWait;
+    if (may_wait) wake_at(commits_due_ = now + kCommitWait);
     if (!std::exchange(established_, true)) own_marks_.clear();
     settle_ownership();
     const bool window_was_full = total_cost_ - cost_before(commit_) > window();
@@ -324,7 +349,9 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.
-      if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});
+      if (follower.paused) continue;
+      follower.lacks_commit = may_wait && !follower.is_full && !contains(readers_, follower.node);
+      if (!follower.lacks_commit) send_commit(follower);
     }
     pursue_goal();
   }
@@ -397,6 +424,8 @@ void Writer::forget_refusals(Time now) {
 }
 
 void Writer::on_deadline(Time now) {
+  if (now >= commits_due_) send_waiting_commits();
+  wake_at(commits_due_);
   forget_old_entries(now);
   for (Follower& follower : followers_) {
     if (follower.due <= now) probe(follower, now);
@@ -422,7 +451,7 @@ void Writer::keep_alive(Time now) {
   const Duration interval = settled() ? kKeepAliveInterval : kResponseTimeout;
   if (now - last_heard_by_all_ >= interval) {
     last_heard_by_all_ = now;
-    for (const Follower& follower : followers_) {
+    for (Follower& follower : followers_) {
       const Index at = std::max(follower.sent, oldest());
       if (follower.due == Time::max()) send_sign_of_life(follower, at);
     }

@@ -55,6 +55,9 @@ class Writer final : public Proposer {
   void seal_if_ends_at(const Mark& end) { idle_end_ = end; }
   /// Keeps in touch between shots too, for a stream that lasts only while it has a client.
   void stay_in_touch() { stays_in_touch_ = true; }
+  /// Tells every replica the commit point. From now on only the `readers`, which decode the stream, are told
+  /// each at once. The others may wait a little for the next append. With no readers, none waits.
+  void share_commits(const std::vector<NodeId>& readers);
   /// Seals, and ends the stream.
   void close(Time now);
 
@@ -72,6 +75,7 @@ class Writer final : public Proposer {
     Index sent = 0;
     std::optional<Index> held;  ///< Set once the replica's copy counts toward a quorum.
     uint32_t pass = 0;
+    bool lacks_commit = false;  ///< It hasn't been sent `commit_`. Invariant: if so, `commits_due_` is set.
     /// It is sent uncommitted entries while less than this is in flight. A refusal cuts it to one entry, as
     /// does a lack of room while it has no real limit, and
     /// it then grows by a small part of what the replica takes. That part bounds what is sent in vain.
@@ -102,8 +106,10 @@ class Writer final : public Proposer {
   void push(Entry entry);
   void feed_all(Time now);
   void feed(Follower& follower, Time now);
-  void send_append(const Follower& follower, Index from, Index to) const;
-  void send_sign_of_life(const Follower& follower, Index at) const;
+  void send_append(Follower& follower, Index from, Index to) const;
+  void send_commit(Follower& follower) const;
+  void send_waiting_commits();
+  void send_sign_of_life(Follower& follower, Index at) const;
   /// `unqueued` is how long the last answer would have taken on empty links.
   void advance_commit(Duration unqueued, Time now);
   void forget_old_entries(Time now);
@@ -149,6 +155,8 @@ class Writer final : public Proposer {
   double lately_committed_ = 0;  ///< Bytes, which fade with `kWindowTime`.
   Duration stretch_{};           ///< What the last commit would have taken on empty links.
   Time last_commit_;
+  std::vector<NodeId> readers_;     ///< See `share_commits`.
+  Time commits_due_ = Time::max();  ///< For the replicas that no append has told by then.
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.
 };
