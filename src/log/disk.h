@@ -18,6 +18,9 @@ struct Location {
   bool operator==(const Location&) const = default;
 };
 
+/// Puts all of a write's bytes in the disk's own buffer. It may run on any thread.
+using Fill = std::function<void(std::span<uint8_t>)>;
+
 enum class ReadFrom : uint8_t {
   kAnywhere,
   kMedium,  ///< Not from the system's cache, which may hide damage or keep a bad read.
@@ -43,7 +46,7 @@ class Disk {
 
   /// Writes and syncs, one write at a time; offset 0 creates the segment, which may hold a removed
   /// segment's bytes beyond those written. The error is empty on success.
-  virtual void write(const Location& location, Blob bytes, std::function<void(std::string error)> done) = 0;
+  virtual void write(const Location& location, Fill fill, std::function<void(std::string error)> done) = 0;
   /// A location that can't be read comes back short.
   virtual void read(std::vector<Location> locations, ReadFrom source,
                     std::function<void(std::vector<Blob>)> done) = 0;

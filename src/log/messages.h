@@ -36,6 +36,14 @@ struct Append {
   uint64_t resumption =
       0;  ///< The latest in the promises that won this epoch. Only until the replica counts.
   SG_FIELDS(epoch, pass, after, entries, base, commit, oldest, end_hash, resumption)
+
+  /// Hashes the entries, which the thread that has just read them can do more cheaply than the log's.
+  void check_hash() {
+    Mark mark = after;
+    for (const Entry& entry : entries) mark = mark.after(entry);
+    is_checked = mark.hash == end_hash;
+  }
+  bool is_checked = false;  ///< The entries lead to `end_hash`. Never sent.
 };
 
 /// A quorum of the request's placement has saved this prefix. There is no reply.

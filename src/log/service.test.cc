@@ -15,10 +15,11 @@ class IdentityTest : public Scenario {
           if (auto* state = std::get_if<StateRecord>(&record)) state->votes.placement.token = 0;
           if (auto* own = std::get_if<NodeRecord>(&record))
             *own = {own->knows_all_streams, own->stamp, own->witnessed};
-          rewritten.add(record, frame.bytes.view().subspan(offset, size));
+          rewritten.add(record, frame.bytes.slice(offset, size));
         });
         rewritten.finish(number, frame.number, frame.first_live);
-        platter[number].insert(platter[number].end(), rewritten.bytes().begin(), rewritten.bytes().end());
+        platter[number].resize(platter[number].size() + rewritten.size());
+ rewritten.lay_out(std::span(platter[number]).last(rewritten.size()));
       }
     }
     return platter;

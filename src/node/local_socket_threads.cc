@@ -18,12 +18,18 @@ class LocalSocketThreads::FarEnd : public std::enable_shared_from_this<FarEnd> {
   FarEnd(Loop& home, Thread& thread, std::weak_ptr<const Handlers> handlers)
       : home_(home), thread_(thread), handlers_(std::move(handlers)) {}
 
+  static void check_hash(wire::ToNode& message) {
+    auto* const request = std::get_if<roundlog::Request>(&message);
+    if (auto* const append = request ? std::get_if<roundlog::Append>(&request->body) : nullptr) append->check_hash();
+  }
+
   void open(const MovableConnection::Reopen& reopen) {
     connection_ = reopen(thread_.loop().io());
     movable().ask_after_reads([this] { return pass_on(); });
     connection_->start({.on_frame =
                             [this](ByteView frame) {
                               arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
+ check_hash(arrivals_.back().message);
                               arrived_bytes_ += frame.size() + sizeof(Arrival);
                             },
                         .on_closed =

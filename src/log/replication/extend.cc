@@ -6,19 +6,27 @@ namespace {
 /// Beyond any honest writer's window, and small enough for one message.
 constexpr size_t kMostTailBytes = 3 * kWindowBytes;
 
-/// The mark after each entry, or nothing if the excerpt was damaged on its way.
-std::optional<std::vector<Mark>> checked_marks(const Excerpt& excerpt) {
-  std::vector<Mark> marks;
-  marks.reserve(excerpt.entries.size());
-  Mark mark = excerpt.after;
-  for (const Entry& entry : excerpt.entries) marks.push_back(mark = mark.after(entry));
-  const auto is_missed = [&](const Mark& known) {
-    const Index from = excerpt.after.index;
-    return known.index > from && known.index <= mark.index && marks[known.index - from - 1] != known;
-  };
-  if (std::ranges::any_of(excerpt.known, is_missed)) return std::nullopt;
-  return marks;
-}
+/// The mark after each entry of an excerpt. Nearly all have one entry, which takes no allocation.
+class Marks {
+ public:
+  explicit Marks(const Excerpt& excerpt) : from_(excerpt.after.index), last_(excerpt.after) {
+    if (excerpt.entries.empty()) return;
+    for (const Entry& entry : excerpt.entries.first(excerpt.entries.size() - 1))
+      earlier_.push_back(last_ = last_.after(entry));
+    last_ = excerpt.checked_hash ? Mark{last_.index + 1, *excerpt.checked_hash} : last_.after(excerpt.entries.back());
+  }
+
+  Mark after(Index index) const { return index + 1 == last_.index ? last_ : earlier_[index - from_]; }
+  /// Then the excerpt was damaged on its way.
+  bool miss(const Mark& known) const {
+    return known.index > from_ && known.index <= last_.index && after(known.index - 1) != known;
+  }
+
+ private:
+  const Index from_;
+  std::vector<Mark> earlier_;
+  Mark last_;
+};
 
 }  // namespace
 
@@ -30,13 +38,12 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   const Index last = from + excerpt.entries.size();
   if (last < replica.first()) return Extended::kJoined;
   const auto entry_at = [&](Index index) -> const Entry& { return excerpt.entries[index - from]; };
-  const std::optional<std::vector<Mark>> marks = checked_marks(excerpt);
-  if (!marks) return Extended::kInvalid;
-  const auto mark_after = [&](Index index) { return (*marks)[index - from]; };
+  const Marks marks(excerpt);
+  if (std::ranges::any_of(excerpt.known, std::bind_front(&Marks::miss, &marks))) return Extended::kInvalid;
 
   Mark shared = excerpt.after;
   while (shared.index < std::min(last, replica.end())) {
-    const Mark next = mark_after(shared.index);
+    const Mark next = marks.after(shared.index);
     if (next.index >= replica.first() && !replica.holds(next)) break;
     shared = next;
   }
@@ -56,7 +63,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
     if (index >= commit) tail_bytes += entry_at(index).cost();
     if (!checkpoint.is_followed_by(entry_at(index)) || tail_bytes > kMostTailBytes) return Extended::kInvalid;
     if (index < vouched && entry_at(index).batch.extent.rounds != 0) vouched_bytes += entry_at(index).cost();
-    checkpoint = {mark_after(index), entry_at(index).batch.extent, entry_at(index).closes};
+    checkpoint = {marks.after(index), entry_at(index).batch.extent, entry_at(index).closes};
   }
   if (vouched_bytes != 0 && !gate.trust(vouched_bytes)) return Extended::kDoubted;
 
@@ -66,7 +73,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   store.commit(replica, std::min(commit, shared.index));
   for (Index index = shared.index; index < limit; ++index) {
     if (index >= vouched && !gate.admit(entry_at(index))) break;
-    store.append(replica, entry_at(index), mark_after(index), commit);
+    store.append(replica, entry_at(index), marks.after(index), commit);
   }
   store.commit(replica, replica.commit());  // Trims what was released before it came.
   if (adopts) {

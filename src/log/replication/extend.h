@@ -13,6 +13,8 @@ struct Excerpt {
   std::span<const Entry> entries;
   /// Marks of the sender's log. The entries must lead to each one that lies among them.
   std::span<const Mark> known;
+  /// The running hash after the entries, if this process has already worked it out from them.
+  std::optional<EndHash> checked_hash;
 };
 
 enum class Extended : uint8_t {

@@ -21,11 +21,13 @@ void SimulatedDisk::put(const Location& location, size_t offset, ByteView bytes)
   std::ranges::copy(bytes, segment.begin() + location.offset + offset);
 }
 
-void SimulatedDisk::write(const Location& location, Blob bytes, std::function<void(std::string)> done) {
+void SimulatedDisk::write(const Location& location, Fill fill, std::function<void(std::string)> done) {
   require(location.offset % kDiskBlock == 0 && location.size % kDiskBlock == 0, "an unaligned write");
   require(unsynced_.empty() || reports_before_sync, "two writes at once");
   world_.counters["write"]++;
-  unsynced_.emplace_back(location, Blob(Bytes(bytes.view().begin(), bytes.view().end())));
+  Bytes bytes(location.size, 0xA5);  // A real disk's buffer isn't clean either.
+  fill(bytes);
+  unsynced_.emplace_back(location, Blob(std::move(bytes)));
   const auto sync = [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired() || unsynced_.empty()) return false;
     const auto& [where, what] = unsynced_.front();

@@ -19,7 +19,7 @@ class SimulatedDisk final : public Disk {
 
   std::vector<uint64_t> segments() override;
   Blob read_now(const Location& location) override;
-  void write(const Location& location, Blob bytes, std::function<void(std::string)> done) override;
+  void write(const Location& location, Fill fill, std::function<void(std::string)> done) override;
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
   void set_aside() override;

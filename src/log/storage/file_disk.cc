@@ -65,11 +65,11 @@ class FileDisk final : public Disk {
 
   void set_aside() override { files_.set_aside(); }
 
-  void write(const Location& location, Blob bytes, std::function<void(std::string)> done) override {
-    asio::post(writer_, [this, location, bytes = std::move(bytes), done = std::move(done)] {
+  void write(const Location& location, Fill fill, std::function<void(std::string)> done) override {
+    asio::post(writer_, [this, location, fill = std::move(fill), done = std::move(done)] {
       std::string failure;
       try {
-        files_.write(location, bytes.view());
+        files_.write(location, fill);
         if (const Time now = Clock::now(); now >= next_directory_check_) {
           files_.put_back_removed();
           next_directory_check_ = now + kDirectoryCheckInterval;
@@ -121,7 +121,7 @@ class FileDisk final : public Disk {
       if (std::ranges::find(bad_blocks_, block) != bad_blocks_.end()) continue;
       int error = 0;
       const Blob part = read_at(file, {location.segment, offset, size}, error);
-      std::ranges::copy(part.view(), &bytes[done]);
+      std::copy_n(part.view().data(), part.size(), &bytes[done]);
       if (error == 0) continue;
       if (!has_copies_ || bad_blocks_.size() == kMostBadBlocks) {
         throw Error(

@@ -17,8 +17,8 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
   for (const JournalSegment& segment : segments_) bytes_ += segment.bytes;
 }
 
-Location Journal::add(const Record& record, ByteView payload) {
-  if (open_->bytes().empty() &&
+Location Journal::add(const Record& record, const Blob& payload) {
+  if (open_->size() == 0 &&
       (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
     start_segment();
   JournalSegment& segment = segments_.back();
@@ -41,17 +41,17 @@ void Journal::start_segment() {
 
 void Journal::prepare_repeat(const Frame& frame) {
   for_each_record(frame, [&](const Record& record, size_t offset, size_t size) {
-    written_->add(record, frame.bytes.view().subspan(offset, size));
+    written_->add(record, frame.bytes.slice(offset, size));
   });
   written_->finish(last_segment_, frame.number, frame.first_live);
-  bytes_ += segments_.back().bytes = written_->bytes().size();
+  bytes_ += segments_.back().bytes = written_->size();
   repeat_ = Repeat::kReady;
 }
 
 void Journal::write_repeat() {
   repeat_ = Repeat::kWriting;
-  const Location location{segments_.back().number, 0, static_cast<uint32_t>(written_->bytes().size())};
-  disk_.write(location, {written_, written_->bytes()}, [this](const std::string& error) {
+  const Location location{segments_.back().number, 0, static_cast<uint32_t>(written_->size())};
+  disk_.write(location, written_bytes(), [this](const std::string& error) {
     if (!error.empty()) return finish_write(error);
     repeat_ = Repeat::kNone;
     submit();
@@ -59,7 +59,7 @@ void Journal::write_repeat() {
 }
 
 void Journal::submit() {
-  if (is_writing() || open_->bytes().empty()) return;
+  if (is_writing() || open_->size() == 0) return;
   if (repeat_ == Repeat::kReady) return write_repeat();
   open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame,
                 segments_.back().bytes != 0 ? written_.get() : nullptr);
@@ -70,11 +70,11 @@ void Journal::submit() {
 
   JournalSegment& segment = segments_.back();
   const Location location{segment.number, static_cast<uint32_t>(segment.bytes),
-                          static_cast<uint32_t>(written_->bytes().size())};
+                          static_cast<uint32_t>(written_->size())};
   segment.bytes += location.size;
   bytes_ += location.size;
   segment_is_full_ = segment.bytes >= options_.segment_bytes;
-  disk_.write(location, {written_, written_->bytes()},
+  disk_.write(location, written_bytes(),
               [this](const std::string& error) { finish_write(error); });
 }
 
@@ -99,7 +99,7 @@ void Journal::when_synced(uint64_t frame, std::function<void()> action) {
 
 size_t Journal::unsynced_bytes() const {
   constexpr size_t kActionBytes = 256;
-  return open_->bytes().size() + (writing_ ? written_->bytes().size() : 0) +
+  return open_->size() + (writing_ ? written_->size() : 0) +
          kActionBytes * (after_open_.size() + after_written_.size());
 }
 
@@ -108,7 +108,7 @@ JournalSegment* Journal::oldest_segment() {
 }
 
 void Journal::retire_oldest_segment() {
-  SG_CHECK(oldest_segment() != nullptr && !open_->bytes().empty());
+  SG_CHECK(oldest_segment() != nullptr && open_->size() != 0);
   when_synced(open_frame(), [this, number = segments_.front().number] { disk_.remove(number); });
   bytes_ -= segments_.front().bytes;
   segments_.pop_front();

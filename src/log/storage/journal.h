@@ -39,7 +39,7 @@ class Journal {
 
   /// Adds to the open frame, and says where the payload will be. Records added between two calls of `submit`
   /// are saved all or none.
-  Location add(const Record& record, ByteView payload = {});
+  Location add(const Record& record, const Blob& payload = {});
   /// Starts to write the open frame, unless it is empty or the disk is busy.
   void submit();
   /// At once if the frame is synced. Never if a write fails.
@@ -72,6 +72,7 @@ class Journal {
   void start_segment();
   void prepare_repeat(const Frame& frame);
   void write_repeat();
+  Fill written_bytes() const { return std::bind_front(&FrameBuffer::lay_out, written_); }
   void finish_write(const std::string& error);
 
   Disk& disk_;

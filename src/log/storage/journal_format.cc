@@ -117,41 +117,58 @@ size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
 
 }  // namespace
 
-size_t FrameBuffer::add(const Record& record, ByteView payload) {
-  const size_t start = std::max(bytes_.size(), sizeof(FrameHeader));
-  bytes_.resize(start + sizeof(RecordSize));
-  pack(record, bytes_);
-  const size_t payload_offset = bytes_.size();
-  const RecordSize size = payload_offset - start - sizeof(RecordSize);
-  std::memcpy(&bytes_[start], &size, sizeof(size));
-  repeated_.insert(repeated_.end(), bytes_.begin() + start, bytes_.end());
-  bytes_.insert(bytes_.end(), payload.begin(), payload.end());
+size_t FrameBuffer::add(const Record& record, const Blob& payload) {
+  const size_t start = records_.size();
+  records_.resize(start + sizeof(RecordSize));
+  pack(record, records_);
+  const RecordSize size = records_.size() - start - sizeof(RecordSize);
+  std::memcpy(&records_[start], &size, sizeof(size));
+  if (payload.size() != 0) payloads_.push_back({records_.size(), payload});
+  const size_t payload_offset = std::max(content_size_, sizeof(FrameHeader)) + records_.size() - start;
+  size_ = content_size_ = payload_offset + payload.size();
   return payload_offset;
 }
 
 void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live,
                          const FrameBuffer* previous) {
-  FrameHeader header{kMagic, kJournalVersion, 0, bytes_.size(), number, first_live};
-  std::memcpy(bytes_.data(), &header, sizeof(header));
-  header.checksum = checksum(ByteView(bytes_).subspan(kChecksummedFrom), kJournalVersion + segment);
-  std::memcpy(bytes_.data(), &header, sizeof(header));
+  std::tie(segment_, number_, first_live_) = std::tie(segment, number, first_live);
+  if (previous != nullptr) {
+    SG_CHECK(!previous->trailer_.empty());
+    earlier_ = previous->records_;
+    earlier_.insert(earlier_.end(), previous->trailer_.begin(), previous->trailer_.end());
+  }
+  size_ = padded(content_size_ + earlier_.size() + records_.size() + sizeof(FrameTrailer));
+}
 
-  const ByteView earlier =
-      previous ? ByteView(previous->bytes_).last(previous->repeated_.size() + sizeof(FrameTrailer))
-               : ByteView();
-  bytes_.resize(padded(bytes_.size() + earlier.size() + repeated_.size() + sizeof(FrameTrailer)));
-  FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(repeated_.size()), bytes_.size(), 0};
-  uint8_t* const at = &bytes_[bytes_.size() - sizeof(trailer)];
-  std::copy_backward(earlier.begin(), earlier.end(),
-                     std::copy_backward(repeated_.begin(), repeated_.end(), at));
+void FrameBuffer::lay_out(std::span<uint8_t> out) {
+  SG_CHECK(out.size() == size_ && size_ > content_size_);
+  FrameHeader header{kMagic, kJournalVersion, 0, content_size_, number_, first_live_};
+  std::memcpy(out.data(), &header, sizeof(header));
+  uint8_t* at = out.data() + sizeof(header);
+  const auto put = [&](ByteView bytes) { at = std::copy_n(bytes.data(), bytes.size(), at); };
+  size_t done = 0;
+  for (const auto& [after, bytes] : payloads_) {
+    put(ByteView(records_).first(after).subspan(std::exchange(done, after)));
+    put(bytes.view());
+  }
+  put(ByteView(records_).subspan(done));
+  header.checksum = checksum(out.first(content_size_).subspan(kChecksummedFrom), kJournalVersion + segment_);
+  std::memcpy(out.data(), &header, sizeof(header));
+
+  FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(records_.size()), size_, 0};
+  at = std::fill_n(at, size_ - content_size_ - earlier_.size() - records_.size() - sizeof(trailer), 0);
+  put(earlier_);
+  put(records_);
   std::memcpy(at, &trailer, sizeof(trailer));
-  trailer.checksum = trailer_checksum(segment, bytes_, repeated_.size());
+  trailer.checksum = trailer_checksum(segment_, out, records_.size());
   std::memcpy(at, &trailer, sizeof(trailer));
+  trailer_.assign(at, at + sizeof(trailer));
 }
 
 void FrameBuffer::clear() {
-  bytes_.clear();
-  repeated_.clear();
+  for (Bytes* const bytes : {&records_, &earlier_, &trailer_}) bytes->clear();
+  payloads_.clear();
+  size_ = content_size_ = 0;
 }
 
 std::vector<Frame> find_frames(uint64_t segment, const Blob& bytes) {

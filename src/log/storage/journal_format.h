@@ -85,22 +85,37 @@ struct Frame {
   bool has_trailer = false;  ///< A sound one, of its own or in the next frame.
 };
 
-/// A frame that is being filled, or written.
+/// A frame that is being filled, or written. It only refers to its payloads, so that the disk's thread is the
+/// one to copy and hash them.
 class FrameBuffer {
  public:
   /// Returns the payload's offset in the frame.
-  size_t add(const Record& record, ByteView payload);
-  /// `previous` is the finished frame before it in the segment, if there is one.
+  size_t add(const Record& record, const Blob& payload);
+  /// `previous` is the frame before it in the segment, if there is one, and has been through `lay_out`.
   void finish(uint64_t segment, uint64_t number, uint64_t first_live, const FrameBuffer* previous = nullptr);
+  /// Gives a finished frame's `size` bytes. Another thread may call `size` meanwhile.
+  void lay_out(std::span<uint8_t> out);
   /// Keeps the capacity.
   void clear();
 
-  /// Empty until it has a record.
-  const Bytes& bytes() const { return bytes_; }
+  /// 0 until it has a record.
+  size_t size() const { return size_; }
 
  private:
-  Bytes bytes_;
-  Bytes repeated_;  ///< The records without their payloads.
+  struct Payload {
+    size_t after = 0;  ///< So many bytes of `records_`.
+    Blob bytes;
+  };
+
+  Bytes records_;
+  std::vector<Payload> payloads_;
+  size_t content_size_ = 0;  ///< Of the header, `records_` and `payloads_`.
+  size_t size_ = 0;          ///< The same, and once it is finished, the padding and trailers too.
+  uint64_t segment_ = 0;
+  uint64_t number_ = 0;
+  uint64_t first_live_ = 0;
+  Bytes earlier_;  ///< The previous frame's records and trailer.
+  Bytes trailer_;  ///< Set by `lay_out`.
 };
 
 /// The frames of a segment, skipping all else. Throws `Error` on a sound frame of another version.

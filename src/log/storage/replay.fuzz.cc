@@ -15,7 +15,7 @@ class OneSegment final : public Disk {
     SG_CHECK(location.segment == 1 && location.offset <= bytes_.size());
     return bytes_.slice(location.offset, std::min<size_t>(location.size, bytes_.size() - location.offset));
   }
-  void write(const Location&, Blob, std::function<void(std::string)>) override { SG_CHECK(false); }
+  void write(const Location&, Fill, std::function<void(std::string)>) override { SG_CHECK(false); }
   void set_aside() override { SG_CHECK(false); }
   void read(std::vector<Location>, ReadFrom, std::function<void(std::vector<Blob>)>) override {
     SG_CHECK(false);
@@ -46,8 +46,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace seamgrid;
   roundlog::replay({data, data + size});
   roundlog::FrameBuffer frame;
-  frame.add(roundlog::StateRecord{}, {data, size});
+  frame.add(roundlog::StateRecord{}, Blob(nullptr, {data, size}));
   frame.finish(1, 1 + size % 2, 1);
-  roundlog::replay(frame.bytes());
+  Bytes bytes(frame.size());
+  frame.lay_out(bytes);
+  roundlog::replay(std::move(bytes));
   return 0;
 }

@@ -260,14 +260,19 @@ void SegmentFiles::open_for_writing(uint64_t segment, int flags) {
 }
 
 void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes) {
-  for (size_t done = 0; done < bytes.size();) {
-    const size_t size = std::min(bytes.size() - done, staging_->bytes.size());
+  for (size_t done = 0; done < bytes.size(); done += kStagingBytes) {
+    const size_t size = std::min(bytes.size() - done, kStagingBytes);
     std::memcpy(staging_->bytes.data(), &bytes[done], size);
-    done += persist(path, [&] { return pwrite(file.get(), staging_->bytes.data(), size, offset + done); });
+    write_staged(file, path, offset + done, size);
   }
 }
 
-void SegmentFiles::write(const Location& location, ByteView bytes) {
+void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset, size_t size) {
+  for (size_t done = 0; done < size;)
+    done += persist(path, [&] { return pwrite(file.get(), &staging_->bytes[done], size - done, offset + done); });
+}
+
+void SegmentFiles::write(const Location& location, const Fill& fill) {
   const Path path = path_of(location.segment);
   if (location.offset == 0 || lacks_reserve_) fill_reserve();
   if (location.offset == 0) {
@@ -281,11 +286,18 @@ void SegmentFiles::write(const Location& location, ByteView bytes) {
       sync_names(directory_);
     });
   }
-  if (location.offset + bytes.size() > reserved_) {
-    reserved_ = location.offset + bytes.size() + kReserveAhead;
+  if (size_t{location.offset} + location.size > reserved_) {
+    reserved_ = kReserveAhead + location.offset + location.size;
     fallocate(current_.get(), 0, location.offset, static_cast<off_t>(reserved_ - location.offset));
   }
-  write_at(current_, path, location.offset, bytes);
+  if (location.size <= kStagingBytes) {
+    fill(std::span(staging_->bytes).first(location.size));
+    write_staged(current_, path, location.offset, location.size);
+  } else {
+    Bytes bytes(location.size);
+    fill(bytes);
+    write_at(current_, path, location.offset, bytes);
+  }
   sync_data(current_, path);
   if (status_of(current_, path).st_nlink == 0) put_back_removed();
 }

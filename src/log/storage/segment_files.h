@@ -35,7 +35,7 @@ class SegmentFiles {
   // One thread at a time.
 
   /// Writes and syncs. Offset 0 starts the segment that later writes go to.
-  void write(const Location& location, ByteView bytes);
+  void write(const Location& location, const Fill& fill);
   /// Writes again each segment whose file is no longer in the directory.
   void put_back_removed();
 
@@ -61,6 +61,7 @@ class SegmentFiles {
   template <class Step>
   void despite_removals(Step step) const;
   void write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes);
+  void write_staged(const Fd& file, const Path& path, size_t offset, size_t size);
   void put_back(uint64_t segment, const Fd& removed);
 
   const Path directory_;

@@ -69,7 +69,7 @@ void Store::drop(Replica& replica) {
   drop_stranded(id);
 }
 
-Location Store::add(Replica& replica, const Record& record, ByteView payload) {
+Location Store::add(Replica& replica, const Record& record, const Blob& payload) {
   last_vote_frame_ = replica.last_frame = journal_.open_frame();
   return journal_.add(record, payload);
 }
@@ -109,7 +109,7 @@ void Store::rewrite(Replica& replica, Index index, const Blob& payload) {
   const Index uncommitted = mark.index - std::min(mark.index, replica.commit());
   slot.location =
       add(replica, EntryRecord{replica.id, mark, uncommitted, slot.extent, slot.closes, slot.location.size},
-          payload.view());
+          payload);
   slot.frame = replica.last_frame;
 }
 

@@ -113,7 +113,7 @@ class Store {
   };
 
   Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Replayed replayed);
-  Location add(Replica& replica, const Record& record, ByteView payload = {});
+  Location add(Replica& replica, const Record& record, const Blob& payload = {});
   /// Reads the entries that `wanted` accepts, up to a bound, and hands each that is still there to `take`.
   Index read(Replica& replica, Index from, ReadFrom source, const std::function<bool(const Slot&)>& wanted,
              void (Store::*take)(Replica&, Index, Blob), std::function<void()> done);
