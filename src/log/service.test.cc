@@ -19,7 +19,7 @@ class IdentityTest : public Scenario {
         });
         rewritten.finish(number, frame.number, frame.first_live);
         platter[number].resize(platter[number].size() + rewritten.size());
- rewritten.lay_out(std::span(platter[number]).last(rewritten.size()));
+        rewritten.lay_out(std::span(platter[number]).last(rewritten.size()));
       }
     }
     return platter;

@@ -92,6 +92,27 @@ TEST_F(WriterTest, SendsTheCommitPointAtOnce) {
   for (const NodeId node : {0, 1, 2}) EXPECT_EQ(view(node).committed.round, 1U);
 }
 
+TEST_F(WriterTest, ACommitRidesOnTheNextAppendExceptToReaders) {
+  const auto committed = [&] {
+    world.run_for(40ms);
+    return std::vector{view(0).committed.round, view(1).committed.round, view(2).committed.round};
+  };
+  producer->writer.share_commits({0});
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(committed(), (std::vector<Round>{1, 0, 0}));
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(committed(), (std::vector<Round>{2, 1, 1}));
+  producer->writer.share_commits({1});
+  world.run_for(3ms);
+  EXPECT_EQ(view(1).committed.round, 2U);
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(committed(), (std::vector<Round>{2, 3, 2}));
+  world.run_for(40ms);
+  EXPECT_EQ(committed(), (std::vector<Round>{3, 3, 3})) << "no append has come";
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(committed(), (std::vector<Round>{4, 4, 4})) << "a slow stream's commits don't wait";
+}
+
 TEST_F(WriterTest, ANewProducerResumesAndStopsTheOldForGood) {
   ASSERT_TRUE(append(5));
   Producer successor(cluster, stream);

@@ -20,7 +20,8 @@ class LocalSocketThreads::FarEnd : public std::enable_shared_from_this<FarEnd> {
 
   static void check_hash(wire::ToNode& message) {
     auto* const request = std::get_if<roundlog::Request>(&message);
-    if (auto* const append = request ? std::get_if<roundlog::Append>(&request->body) : nullptr) append->check_hash();
+    if (auto* const append = request ? std::get_if<roundlog::Append>(&request->body) : nullptr)
+      append->check_hash();
   }
 
   void open(const MovableConnection::Reopen& reopen) {
@@ -29,7 +30,7 @@ class LocalSocketThreads::FarEnd : public std::enable_shared_from_this<FarEnd> {
     connection_->start({.on_frame =
                             [this](ByteView frame) {
                               arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
- check_hash(arrivals_.back().message);
+                              check_hash(arrivals_.back().message);
                               arrived_bytes_ += frame.size() + sizeof(Arrival);
                             },
                         .on_closed =

@@ -420,8 +420,10 @@ void Session::handle(const wire::Reading& reading) {
     }
     note_mention(*stream, now);
     parts_.streams.on_reading(*stream, progress, now);
-    saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed,
-                             subscriptions_.contains(progress.id) ? trouble : ""});
+    // What the consumer has been given is committed, though the news may wait for the next append.
+    const Position until = std::clamp(progress.next, stream->view.committed, stream->view.end);
+    saved.streams.push_back(
+        {progress.id, until, stream->view.closed, subscriptions_.contains(progress.id) ? trouble : ""});
   }
   if (!peer_) channel_.send(saved);
 }

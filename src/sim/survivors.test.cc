@@ -47,7 +47,8 @@ struct RoundBytes {
   std::set<std::tuple<HostId, StreamId, roundlog::Index>> seen;
 };
 
-/// A machine that is merely late must cause no more traffic than one that is prompt, or overload feeds itself.
+/// A machine that is merely late must cause no more traffic than one that is prompt, or overload feeds
+/// itself.
 class LateMachine : public testing::Test {
  protected:
   void SetUp() override {
@@ -72,9 +73,9 @@ class LateMachine : public testing::Test {
     std::vector<Duration> lags;
     for (const auto& stream : job_.streams()) lags.insert(lags.end(), stream.lags.begin(), stream.lags.end());
     std::ranges::sort(lags);
-    fmt::print("repeated {:.3f}, relayed {:.3f}, copied {:.3f}; lag {} / {} ms\n", bytes_.repeated / bytes_.needed,
-               bytes_.relayed / bytes_.needed, bytes_.copied / bytes_.needed, lags.at(lags.size() / 2) / 1ms,
-               lags.at(lags.size() * 99 / 100) / 1ms);
+    fmt::print("repeated {:.3f}, relayed {:.3f}, copied {:.3f}; lag {} / {} ms\n",
+               bytes_.repeated / bytes_.needed, bytes_.relayed / bytes_.needed, bytes_.copied / bytes_.needed,
+               lags.at(lags.size() / 2) / 1ms, lags.at(lags.size() * 99 / 100) / 1ms);
     return bytes_.waste();
   }
   void limit_links(uint64_t bytes_per_s) {
@@ -108,6 +109,29 @@ TEST_F(LateMachine, ThatStallsForLongGetsEachRoundOnce) {
   limit_links(3'500'000);
   faults_.push_back(stutter(cluster_, 3, 350ms, 2s));
   EXPECT_LT(waste_in(5s), 0.01);
+}
+
+TEST_F(LateMachine, AmongOthersThatAreAllOverloadedGetsEachRoundOnce) {
+  leave_three();
+  limit_links(1'500'000);
+  waste_in(2s);
+  faults_.clear();
+  limit_links(3'500'000);
+  EXPECT_LT(waste_in(3s), 0.01);
+}
+
+TEST_F(LateMachine, WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce) {
+  faults_.push_back(slow_link(cluster_, 3, 1'200'000));
+  waste_in(3s);
+  faults_.clear();
+  EXPECT_LT(waste_in(2s), 0.01);
+}
+
+TEST_F(LateMachine, ThatStallsForASecondGetsEachRoundOnce) {
+  leave_three();
+  limit_links(3'500'000);
+  faults_.push_back(stutter(cluster_, 3, 1s, 4s));
+  EXPECT_LT(waste_in(8s), 0.01);
 }
 
 TEST_F(LateMachine, ThatNoMajorityNeedsGetsEachRoundOnce) {

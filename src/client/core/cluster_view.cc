@@ -15,8 +15,11 @@ void ClusterView::heard(NodeId id, Time now) {
 }
 
 void ClusterView::on_ping(NodeId id, const wire::Ping& ping, Time now) {
-  if (!ping.unasked) detector_.answered(id, now);
-  if (ping.load) nodes_[id].load = ping.load;
+  Node& node = nodes_[id];
+  if (ping.load) node.load = ping.load;
+  if (ping.unasked) return;
+  detector_.answered(id, now);
+  if (const auto trial = std::exchange(node.trial, std::nullopt)) node.has_trial_won &= now >= trial->wins_at;
 }
 
 void ClusterView::lost(NodeId id, Time now) {
@@ -51,8 +54,11 @@ bool ClusterView::review(Time now) {
     const bool prompt = !suspect && !detector_.is_absent(id, now) && !(node.load && node.load->stalled);
     changed_ |= std::exchange(node.prompt, prompt) != prompt;
     if (!prompt) node.trusted_from = std::max(node.trusted_from, now + kProbation.first);
-    if (suspect && may_relay && detector_.is_lively(id, now)) node.slow_until = now + kRelayFor;
-    any_slow_ |= node.slow = now < node.slow_until;
+    const bool lags = suspect && may_relay && detector_.is_lively(id, now);
+    node.has_trial_won = lags && (node.has_trial_won || (node.trial && now >= node.trial->wins_at));
+    if (node.has_trial_won) node.relayed_until = now + kRelayFor;
+    node.is_relayed = now < node.relayed_until;
+    any_slow_ |= node.slow = lags || node.is_relayed;
   }
   return std::exchange(changed_, false);
 }
@@ -105,6 +111,19 @@ bool ClusterView::take_hedge(NodeId from, Time now) {
       std::max(kTimePerHedge / int64_t(std::max(streams_, kLeastStreams)),
                kQueuesPerHedge * detector_.queueing(from) / int64_t(std::max<size_t>(streams_, 1)));
   return true;
+}
+
+std::optional<uint16_t> ClusterView::take_trial(NodeId replica, Time now) {
+  std::optional<Trial>& trial = nodes_.at(replica).trial;
+  if (trial) return std::nullopt;
+  trial = {++trials_, now};
+  return trials_;
+}
+
+void ClusterView::on_trial_answered(NodeId replica, uint16_t number, Time now) {
+  const std::optional<Trial>& trial = state(replica).trial;
+  if (trial && trial->number == number)
+    nodes_.at(replica).trial->wins_at = now + (now - trial->sent) + kRelayMustGain;
 }
 
 std::optional<NodeId> ClusterView::relay_for(NodeId replica, StreamId stream,

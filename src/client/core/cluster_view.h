@@ -19,6 +19,10 @@ using std::chrono::milliseconds;
 constexpr Backoff kProbation{milliseconds(1000), milliseconds(32000)};
 /// A link that lagged counts as slow for this long, since relaying relieves it and so hides its state.
 constexpr Duration kRelayFor = milliseconds(300);
+/// Relaying costs a second node every byte, and gains nothing if the replica itself is late. So the direct
+/// way must take twice as long as a trial through another node, and this much more. See
+/// journal/late-replicas.md.
+constexpr Duration kRelayMustGain = milliseconds(10);
 
 /// A whole segment may stay undelivered for this long, and twice the stream's usual wait.
 constexpr Duration kLeastTimeout = milliseconds(50);
@@ -107,16 +111,29 @@ class ClusterView {
   bool take_hedge(NodeId from, Time now);
   bool has_long_queue(NodeId node) const { return detector_.queueing(node) >= routing::kLongQueue; }
 
-  /// A majority usually does without the replica behind a slow link, but not once others are down. Then its
-  /// appends go through the node that this gives.
+  /// A majority usually does without a replica that lags, but not once others are down. Then this gives a
+  /// node through which its appends could go.
   std::optional<NodeId> relay_for(NodeId replica, StreamId stream,
                                   const roundlog::Placement& placement) const;
+  /// Whether a trial has shown that they should.
+  bool is_relay_quicker(NodeId replica) const { return state(replica).is_relayed; }
+  /// The number of a trial to send through a relay now, if one is due. It races the next answer to a ping.
+  std::optional<uint16_t> take_trial(NodeId replica, Time now);
+  void on_trial_answered(NodeId replica, uint16_t number, Time now);
 
  private:
+  struct Trial {
+    uint16_t number = 0;
+    Time sent;
+    Time wins_at = Time::max();  ///< Set by its answer.
+  };
   struct Node {
     bool prompt = false;
-    bool slow = false;  ///< Its link lags, or did before `slow_until`.
-    Time slow_until;
+    bool slow = false;  ///< It lags, or `is_relayed`.
+    bool is_relayed = false;
+    Time relayed_until;
+    std::optional<Trial> trial;  ///< Until a ping is answered.
+    bool has_trial_won = false;  ///< The last to be decided since it began to lag.
     Time trusted_from;
     Duration probation{};  ///< The last one for blame.
     std::optional<wire::Load> load;
@@ -132,6 +149,7 @@ class ClusterView {
   size_t streams_ = 0;
   uint32_t last_subscription_ = 0;
   Time hedges_paid_;  ///< When the hedges so far will be within the budget.
+  uint16_t trials_ = 0;
   bool any_slow_ = false;
   bool changed_ = false;
 };

@@ -105,7 +105,10 @@ TEST_F(ClusterViewTest, OnlyAReplicaThatAQuorumNeedsIsRelayedToAndItOutlastsTheL
   talking = true;
   run(1s, 2ms, 2ms);
   run(25ms, 100ms, 2ms);
+  view.on_trial_answered(0, view.take_trial(0, now).value(), now + 4ms);
+  run(20ms, 100ms, 2ms);
   run(100ms, 2ms, 2ms);
+  EXPECT_TRUE(view.is_relay_quicker(0));
   const roundlog::Placement needs_it{.replicas = {0, 1, 2}};
   EXPECT_EQ(view.relay_for(0, 7, needs_it), 1);
   EXPECT_FALSE(view.relay_for(1, 7, needs_it));
@@ -114,6 +117,20 @@ TEST_F(ClusterViewTest, OnlyAReplicaThatAQuorumNeedsIsRelayedToAndItOutlastsTheL
   view.lost(2, now);
   run(300ms, 2ms, 2ms);
   EXPECT_FALSE(view.relay_for(0, 7, needs_it));
+}
+
+TEST_F(ClusterViewTest, ANodeThatIsLateByAnyWayIsNotRelayedTo) {
+  run(1s, 2ms, 2ms);
+  run(50ms, kSilent, 2ms);
+  const uint16_t first = view.take_trial(0, now).value();
+  run(100ms, kSilent, 2ms);
+  EXPECT_FALSE(view.take_trial(0, now));
+  run(1ms, 0ms, 2ms);
+  ASSERT_TRUE(view.take_trial(0, now));
+  view.on_trial_answered(0, first, now);
+  run(100ms, kSilent, 2ms);
+  EXPECT_FALSE(view.prompt(0));
+  EXPECT_FALSE(view.is_relay_quicker(0));
 }
 
 TEST_F(ClusterViewTest, NobodyLagsWhenAllAreSlow) {

@@ -13,6 +13,25 @@ constexpr Duration kRejectionIsFinal = std::chrono::seconds(1);
 constexpr Duration kUnusedFor = std::chrono::seconds(10);
 constexpr Duration kInUseFor = std::chrono::seconds(1);
 
+/// A trial of a relay is an empty append, with its number in a pass that no writer reaches.
+constexpr uint32_t kFirstTrialPass = 0xFFFE'0000;
+
+roundlog::Request trial_like(roundlog::Request request, uint16_t number) {
+  auto& append = std::get<roundlog::Append>(request.body);
+  append.pass = kFirstTrialPass + number;
+  append.entries.clear();
+  append.end_hash = append.after.hash;
+  append.oldest = 0;  // It overtakes rounds, which the replica must not fetch.
+  return request;
+}
+
+std::optional<uint16_t> trial_answered_by(const wire::FromNode& message) {
+  const auto* const relayed = std::get_if<wire::Relayed>(&message);
+  const auto* const appended = relayed ? std::get_if<roundlog::Appended>(&relayed->reply.body) : nullptr;
+  if (appended == nullptr || appended->pass - kFirstTrialPass > UINT16_MAX) return std::nullopt;
+  return appended->pass - kFirstTrialPass;
+}
+
 }  // namespace
 
 Links::Links(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
@@ -45,7 +64,11 @@ void Links::keep_all() {
 void Links::send_soonest(NodeId node, const roundlog::Request& request, const roundlog::Placement& placement,
                          SendQueue::Priority priority) {
   const std::optional<NodeId> via = view_.relay_for(node, request.stream, placement);
-  via ? send(*via, wire::Relay{node, request}, priority) : send(node, request, priority);
+  if (via && view_.is_relay_quicker(node)) return send(*via, wire::Relay{node, request}, priority);
+  send(node, request, priority);
+  if (!via || !std::holds_alternative<roundlog::Append>(request.body)) return;
+  if (const auto trial = view_.take_trial(node, loop_.now()))
+    send(*via, wire::Relay{node, trial_like(request, *trial)});
 }
 
 std::optional<Time> Links::flush(Time now, Duration longest_rest) {
@@ -235,6 +258,8 @@ void Links::receive(NodeId from, wire::FromNode& message) {
     review(now);
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
     view_.on_ping(from, *ping, now);
+  } else if (const std::optional<uint16_t> trial = trial_answered_by(message)) {
+    view_.on_trial_answered(std::get<wire::Relayed>(message).from, *trial, now);
   } else {
     handlers_.on_message(from, message, now);
   }

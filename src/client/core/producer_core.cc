@@ -27,6 +27,12 @@ bool ProducerCore::may_commit(const roundlog::Mark& mark) const {
          std::ranges::find(untold_, mark, &roundlog::Writer::Committed::mark) != untold_.end();
 }
 
+void ProducerCore::share_commits(const std::vector<NodeId>& readers) {
+  // Another stream may outlast this client, and its next consumer shouldn't wait for the nodes to find the
+  // end.
+  if (record_.job_run != 0 || record_.temporary) writer_.share_commits(readers);
+}
+
 void ProducerCore::tell_of_change() {
   tell_owner_();
   core_.consumers().on_written(id(), untold_, core_.loop().now());

@@ -43,6 +43,7 @@ class ProducerCore final : public StreamEnd {
   const Status& status() const { return status_; }
   Position acknowledged() const override { return writer_.acknowledged(); }
   bool may_commit(const roundlog::Mark& mark) const override;
+  void share_commits(const std::vector<NodeId>& readers) override;
 
   /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
   void append(RoundBatch batch, Code code);

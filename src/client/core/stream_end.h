@@ -35,6 +35,8 @@ class StreamEnd {
   virtual Position acknowledged() const { return {}; }
   /// Whether a producer may yet tell the consumer that this mark is committed.
   virtual bool may_commit(const roundlog::Mark& /*mark*/) const { return false; }
+  /// See `Writer::share_commits`.
+  virtual void share_commits(const std::vector<NodeId>& /*readers*/) {}
 
   size_t alarm = 0;
 

@@ -13,7 +13,8 @@ class Marks {
     if (excerpt.entries.empty()) return;
     for (const Entry& entry : excerpt.entries.first(excerpt.entries.size() - 1))
       earlier_.push_back(last_ = last_.after(entry));
-    last_ = excerpt.checked_hash ? Mark{last_.index + 1, *excerpt.checked_hash} : last_.after(excerpt.entries.back());
+    last_ = excerpt.checked_hash ? Mark{last_.index + 1, *excerpt.checked_hash}
+                                 : last_.after(excerpt.entries.back());
   }
 
   Mark after(Index index) const { return index + 1 == last_.index ? last_ : earlier_[index - from_]; }

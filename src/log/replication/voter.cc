@@ -76,10 +76,11 @@ struct Voter {
       return !must_rejoin;
     };
     const Mark known[] = {{append.after.index + append.entries.size(), append.end_hash}};
-    const Extended extended = extend(
-        store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known,
- append.is_checked ? std::optional(append.end_hash) : std::nullopt},
-        {std::cref(trust), std::cref(admit), std::cref(may_truncate)});
+    const Extended extended =
+        extend(store, replica,
+               {append.epoch, append.base, append.commit, append.after, append.entries, known,
+                append.is_checked ? std::optional(append.end_hash) : std::nullopt},
+               {std::cref(trust), std::cref(admit), std::cref(may_truncate)});
     if (must_rejoin) return {.must_rejoin = true};
     if (extended == Extended::kInvalid) return {};
     if (extended == Extended::kForked)

@@ -21,9 +21,10 @@ class FileDiskTest : public testing::Test {
   }
   std::string write(uint64_t segment, uint32_t offset, const Blob& bytes) {
     std::optional<std::string> result;
-    disk->write({segment, offset, static_cast<uint32_t>(bytes.size())},
- [&](std::span<uint8_t> out) { std::ranges::copy(bytes.view(), out.begin()); },
-                [&](std::string error) { result = std::move(error); });
+    disk->write(
+        {segment, offset, static_cast<uint32_t>(bytes.size())},
+        [&](std::span<uint8_t> out) { std::ranges::copy(bytes.view(), out.begin()); },
+        [&](std::string error) { result = std::move(error); });
     while (!result) io.run_one();
     return *result;
   }

@@ -18,8 +18,7 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
 }
 
 Location Journal::add(const Record& record, const Blob& payload) {
-  if (open_->size() == 0 &&
-      (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
+  if (open_->size() == 0 && (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
     start_segment();
   JournalSegment& segment = segments_.back();
   if (const auto* entry = std::get_if<EntryRecord>(&record)) {
@@ -74,8 +73,7 @@ void Journal::submit() {
   segment.bytes += location.size;
   bytes_ += location.size;
   segment_is_full_ = segment.bytes >= options_.segment_bytes;
-  disk_.write(location, written_bytes(),
-              [this](const std::string& error) { finish_write(error); });
+  disk_.write(location, written_bytes(), [this](const std::string& error) { finish_write(error); });
 }
 
 void Journal::finish_write(const std::string& error) {

@@ -269,7 +269,8 @@ void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, Byt
 
 void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset, size_t size) {
   for (size_t done = 0; done < size;)
-    done += persist(path, [&] { return pwrite(file.get(), &staging_->bytes[done], size - done, offset + done); });
+    done +=
+        persist(path, [&] { return pwrite(file.get(), &staging_->bytes[done], size - done, offset + done); });
 }
 
 void SegmentFiles::write(const Location& location, const Fill& fill) {
