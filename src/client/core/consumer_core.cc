@@ -54,6 +54,8 @@ bool ConsumerCore::advance(Time now) {
   status_.saved = cursor_writer_.saved();
   if (!cursor_writer_.all_saved()) return true;
   status_.confirmed = std::exchange(saving_, confirms_);
+  // A replica takes no cursor that is past its commit point.
+  if (next_cursor_ && route_) core_.consumers().share_commits(id(), route_->subscribed());
   try {
     if (next_cursor_) cursor_writer_.save(*std::exchange(next_cursor_, std::nullopt), now);
   } catch (const Error& error) {
@@ -200,6 +202,7 @@ wire::Reading::Stream ConsumerCore::progress() {
 
 void ConsumerCore::follow_route() {
   for (const Route::Step& step : route_->take_steps()) {
+    core_.consumers().share_commits(id(), route_->subscribed());
     if (step.kind == Route::Step::Kind::kSubscribe) {
       core_.links().send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_,
                                                     options_.grid, record_.token, cursor_writer_.read(),

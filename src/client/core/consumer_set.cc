@@ -55,6 +55,10 @@ bool ConsumerSet::may_commit(StreamId stream, const roundlog::Mark& mark) const 
                              [&](const auto& producer) { return producer.object->may_commit(mark); });
 }
 
+void ConsumerSet::share_commits(StreamId stream, const std::vector<NodeId>& readers) {
+  for (const auto& producer : producers_.find(stream)) producer.object->share_commits(readers);
+}
+
 void ConsumerSet::on_lost(NodeId node) {
   for (const auto& [id, consumer] : consumers_) consumer->route().on_lost(node);
 }

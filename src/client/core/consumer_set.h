@@ -29,6 +29,8 @@ class ConsumerSet {
   void on_written(StreamId stream, std::span<const roundlog::Writer::Committed> entries, Time now);
   /// Whether `on_written` may yet bring this mark.
   bool may_commit(StreamId stream, const roundlog::Mark& mark) const;
+  /// Has the stream's producer tell the replicas its commit point. See `Writer::share_commits`.
+  void share_commits(StreamId stream, const std::vector<NodeId>& readers);
   void on_lost(NodeId node);
   /// Reviews the consumer often, until it is calm.
   void watch(ConsumerCore& consumer);
