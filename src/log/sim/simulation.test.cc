@@ -65,6 +65,12 @@ TEST(Simulation, KeepsEveryPromise) {
   }
 }
 
+TEST(Simulation, KeepsEveryPromiseWhileCommitsWait) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 16); ++seed)
+    EXPECT_EQ(simulate(seed, {.commits_wait = true}).violation, "") << "seed " << seed;
+}
+
 TEST(Simulation, ReplaysFromItsSeed) { EXPECT_EQ(simulate(3).counters, simulate(3).counters); }
 
 class PlantedBug : public testing::TestWithParam<Bug> {};

@@ -36,10 +36,11 @@ struct Load {
 
 class Simulation {
  public:
-  Simulation(Cluster& cluster, uint32_t replicas)
+  Simulation(Cluster& cluster, uint32_t replicas, bool commits_wait)
       : cluster_(cluster),
         world_(cluster.world),
         replicas_(replicas),
+        commits_wait_(commits_wait),
         faults_(cluster, pick_reach(), (replicas - 1) / 2) {}
 
   void run() {
@@ -123,6 +124,8 @@ class Simulation {
       if (interrupted || world_.chance(0.002)) producer.seal();
       if (world_.chance(0.00005)) producer.close();
       if (producer.writer.state() != Writer::State::kOpen || !world_.chance(load.offer_chance)) continue;
+      if (commits_wait_ && world_.chance(0.1))
+        producer.writer.share_commits({static_cast<NodeId>(world_.below(cluster_.nodes.size()))});
       const uint32_t rounds = 1 + world_.below(load.most_rounds);
       if (producer.offer(rounds, world_.below(world_.chance(0.05) ? 6000 : 300)))
         world_.count("offer refused");
@@ -237,6 +240,7 @@ class Simulation {
   Cluster& cluster_;
   World& world_;
   const uint32_t replicas_;
+  const bool commits_wait_;
   Faults faults_;
   std::map<StreamId, Load> loads_;
 };
@@ -280,7 +284,7 @@ Outcome simulate(uint64_t seed, const SimulationOptions& options) {
   cluster.world.tracing = options.trace;
   Outcome outcome;
   try {
-    Simulation(cluster, shape.replicas).run();
+    Simulation(cluster, shape.replicas, options.commits_wait).run();
   } catch (const Violation& violation) {
     outcome.violation = violation.what();
     if (options.trace) print_disks(cluster);

@@ -12,6 +12,7 @@ struct Outcome {
 struct SimulationOptions {
   Bug bug = Bug::kNone;
   bool trace = false;
+  bool commits_wait = false;  ///< See `Writer::share_commits`.
 };
 
 /// Runs a cluster under random load and faults, heals it, and checks that it recovers and falls quiet. The
