@@ -13,6 +13,10 @@ constexpr Duration kRejectionIsFinal = std::chrono::seconds(1);
 constexpr Duration kUnusedFor = std::chrono::seconds(10);
 constexpr Duration kInUseFor = std::chrono::seconds(1);
 
+/// So many bytes cost more than the packet that carries them, and end a link's rest. Larger bursts only
+/// queue.
+constexpr size_t kWorthAPacket = size_t{12} << 10;
+
 /// A trial of a relay is an empty append, with its number in a pass that no writer reaches.
 constexpr uint32_t kFirstTrialPass = 0xFFFE'0000;
 
@@ -75,7 +79,7 @@ std::optional<Time> Links::flush(Time now, Duration longest_rest) {
   std::optional<Time> next;
   for (auto& [id, node] : nodes_) {
     if (node.outbox.size() == 0) continue;
-    if (now < node.rests_until && node.outbox.size() < SendQueue::kPartBytes) {
+    if (now < node.rests_until && node.outbox.size() < kWorthAPacket) {
       next = std::min(next.value_or(Time::max()), node.rests_until);
       continue;
     }
