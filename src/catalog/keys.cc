@@ -142,4 +142,19 @@ CatalogUpdate CatalogKeys::update(const Catalog& before, const std::vector<EtcdE
   return update;
 }
 
+std::vector<CatalogUpdate> CatalogKeys::updates(const Catalog& before, const std::vector<EtcdEntry>& changes,
+                                                uint64_t etcd_revision) const {
+  CatalogUpdate whole = update(before, changes, etcd_revision);
+  std::vector<CatalogUpdate> parts(1);
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (parts.back().writes.size() >= kStreamsPerTransaction && changes[i].written > changes[i - 1].written) {
+      parts.back().revision = last_of(changes[i - 1].written, before.lineage);
+      parts.emplace_back();
+    }
+    parts.back().writes.push_back(std::move(whole.writes[i]));
+  }
+  parts.back().revision = whole.revision;
+  return parts;
+}
+
 }  // namespace seamgrid

@@ -72,6 +72,9 @@ class CatalogKeys {
   /// What takes `before` to `etcd_revision`, from all the changes in between.
   CatalogUpdate update(const Catalog& before, const std::vector<EtcdEntry>& changes,
                        uint64_t etcd_revision) const;
+  /// The same in small parts, each of whole transactions.
+  std::vector<CatalogUpdate> updates(const Catalog& before, const std::vector<EtcdEntry>& changes,
+                                     uint64_t etcd_revision) const;
 
  private:
   std::string streams() const { return prefix_ + "/stream/"; }

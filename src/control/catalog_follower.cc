@@ -97,8 +97,11 @@ uint64_t CatalogFollower::follow(const Member& endpoint) {
 
 bool CatalogFollower::follow_changes(const Member& endpoint, const Catalog& own, uint64_t etcd_revision) {
   const auto changes = etcd_.changes(endpoint, keys_.all(), own.etcd_revision(), etcd_revision);
-  return changes &&
-         (changes->empty() || copy_.apply(own.revision, keys_.update(own, *changes, etcd_revision)));
+  if (!changes || changes->empty()) return changes.has_value();
+  uint64_t from = own.revision;
+  return std::ranges::all_of(keys_.updates(own, *changes, etcd_revision), [&](const CatalogUpdate& part) {
+    return copy_.apply(std::exchange(from, part.revision), part);
+  });
 }
 
 void CatalogFollower::read_whole(const Member& endpoint, const Catalog& own) {

@@ -11,6 +11,7 @@
 #include "control/credentials.h"
 #include "control/etcd/supervisor.h"
 #include "control/member_health.h"
+#include "control/paced_tasks.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -252,11 +253,8 @@ class ControlPlane::State {
   }
 
   /// Runs `work` on the loop, unless the control plane is destroyed first, or is about to be.
-  void on_loop(std::function<void()> work) {
-    if (retired_) return;
-    loop_.post([alive = std::weak_ptr(alive_), work = std::move(work)] {
-      if (!alive.expired() && work) work();
-    });
+  void on_loop(std::function<void()> work, size_t writes = 0) {
+    if (!retired_ && work) paced_.post(std::move(work), writes);
   }
 
   void announce(const std::vector<StreamId>& changed) {
@@ -284,7 +282,7 @@ class ControlPlane::State {
   void on_update(const Catalog& before, const CatalogUpdate& update) {
     if (log_changes(before, update)) saver_->wake();
     unsaved_ = true;
-    on_loop([this, update] { announce(catalog_.apply(update)); });
+    on_loop([this, update] { announce(catalog_.apply(update)); }, update.writes.size());
   }
 
   void on_replace(const Catalog& before, const Catalog& after) {
@@ -383,7 +381,8 @@ class ControlPlane::State {
   const bool has_credentials_ = !cluster_.credentials.empty();
   const LocalAccess access_;
   const Handlers handlers_;
-  const std::shared_ptr<int> alive_ = std::make_shared<int>();
+  /// A job may create or delete thousands of streams between two looks at etcd.
+  PacedTasks paced_{loop_, kStreamsPerTransaction};
   DataDirectory& directory_ = machine_.directory();
   IndexedCatalog catalog_;                  ///< For the loop.
   CatalogCopy copy_;                        ///< For the others. Never behind `catalog_`.

@@ -125,7 +125,8 @@ std::vector<LenderAddress> Peers::lenders(const std::vector<NodeId>& neighbours)
 ReadyModels::Source Peers::source_of_model(const StreamRecord& record) {
   std::vector<NodeId> ids;
   for (const auto& [id, member] : members_) {
-    if (!is_down(id)) ids.push_back(id);
+    // Generators bring a job's models, so at its start every node would ask every other in vain.
+    if (!is_down(id) && (record.job_run == 0 || record.is_on(id))) ids.push_back(id);
   }
   // Without the record's hint, it starts where a client that has a link to every node uploads the model.
   if (!ids.empty())
