@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "job/host/policy.h"
+#include "job/policy.h"
 
 namespace seamgrid {
 namespace {
@@ -118,6 +119,7 @@ RunReport JobGenerator::report(RunTag tag, const Run& run) const {
   std::map<uint32_t, std::string> failures;
   if (run.share) {
     own.open_streams = run.share->open_streams();
+    std::tie(own.backlog, own.lag_ms) = std::pair(run.pace.backlog, 1e3 * to_seconds(run.pace.lag));
     failures = run.share->failures();
   }
   if (failures.empty() && own.failure.empty()) return own;
@@ -170,6 +172,8 @@ void JobGenerator::tend(RunTag tag, Run& run) {
   }
   if (std::exchange(run.has_new_counts, false)) run.share->on_progress(run.counts);
   if (const std::optional<Time> start = starts_.start_of(tag)) run.share->start(*start);
+  if (now >= run.paced_at + JobPolicy::kCountEvery)
+    std::tie(run.pace, run.paced_at) = std::pair(run.share->take_pace(), now);
   if (now > heard_node_at_ + Policy::kNodeSilence) run.share->let_go();
   if (now >= run.asked_for_counts_at + Policy::kAskForCountsEvery && run.share->lacks_counts(now)) {
     run.asked_for_counts_at = now;

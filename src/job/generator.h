@@ -37,6 +37,8 @@ class JobGenerator {
     JobProgress counts;  ///< The most that it has heard from anyone, for its share.
     bool has_new_counts = false;
     Time asked_for_counts_at;
+    StreamsPace pace;  ///< Its share's, over the time between two of the lead's counts.
+    Time paced_at;
   };
 
   void on_node_news(const NodeNews& news);

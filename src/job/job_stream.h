@@ -60,6 +60,7 @@ class JobStream {
   Blob spare_baton();
 
   Spell spell(Time now) const;
+  StreamsPace take_pace() { return {pace_.backlog, std::exchange(pace_.lag, {})}; }
   bool is_moving() const;
   Checker& checker() { return *checker_; }
   std::optional<uint64_t> errors_left() const { return plan_.errors_left(); }
@@ -134,6 +135,7 @@ class JobStream {
   Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;
   std::string trouble_;
+  StreamsPace pace_;
   Round end_ = 0;  ///< Fixed from kDraining on.
   std::optional<Time> vacant_since_ =
       origin_.vacant_since;  ///< A hand-over clears it, and so excuses no lag.

@@ -240,6 +240,11 @@ uint32_t RunShare::open_streams() const {
   return std::ranges::count_if(streams_, [](const auto& each) { return each.second->stream.is_open(); });
 }
 
+StreamsPace RunShare::take_pace() {
+  const std::lock_guard lock(mutex_);
+  return {pace_.backlog, std::exchange(pace_.lag, {})};
+}
+
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();
@@ -296,6 +301,9 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   if (spare.size() != 0) untold_.spare_batons[index] = std::move(spare);
   if (counts) count_own_errors(index, errors);
   if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
+  const StreamsPace pace = stream.is_over() ? StreamsPace{} : stream.take_pace();
+  pace_.backlog += pace.backlog - std::exchange(held->backlog, pace.backlog);
+  pace_.lag = std::max(pace_.lag, pace.lag);
   if (stream.is_over()) return on_over(index, held);
   if (stream.is_moving()) set_moving(*held);
   held->rests_until =

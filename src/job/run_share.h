@@ -31,6 +31,7 @@ class RunShare final : public Share {
   double least_age(uint32_t stream, Round cursor) const override;
   std::map<uint32_t, std::string> failures() const override;
   uint32_t open_streams() const override;
+  StreamsPace take_pace() override;
 
  private:
   struct Trouble {
@@ -50,6 +51,7 @@ class RunShare final : public Share {
     uint64_t spared_defects = 0;
     // The share's lock guards these.
     Spell spell;
+    Round backlog = 0;
     Time rests_until;
     std::optional<Leeway> leeway;
     std::optional<Blob> baton;  ///< For `stream`, like the next two.
@@ -92,6 +94,7 @@ class RunShare final : public Share {
   std::vector<ErrorShare> error_shares_;  ///< By point.
   JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
   Time heard_at_;
+  StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<Held>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.

@@ -27,6 +27,12 @@ struct Spell {
   Duration waited{};
 };
 
+/// How some streams fare.
+struct StreamsPace {
+  Round backlog = 0;  ///< Rounds that are due and not yet corrected.
+  Duration lag{};     ///< The worst of the corrections since it was last taken.
+};
+
 /// The streams of one run that one generator has, by their indices. `RunShare` is the real one, and sim/share
 /// has the other. No method blocks.
 class Share {
@@ -76,6 +82,7 @@ class Share {
   /// The streams that it keeps having trouble with, and why.
   virtual std::map<uint32_t, std::string> failures() const = 0;
   virtual uint32_t open_streams() const = 0;
+  virtual StreamsPace take_pace() { return {}; }
 };
 
 }  // namespace seamgrid

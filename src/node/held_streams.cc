@@ -258,20 +258,27 @@ double HeldStreams::cores_of(const HeldStream& stream) const {
 }
 
 void HeldStreams::set_cores(HeldStream& stream, double cores) {
-  const auto millicores = static_cast<uint32_t>(std::lround(1e3 * cores));
-  if (millicores == stream.millicores) return;
-  uint64_t& sum = millicores_[stream.record.user];
-  SG_CHECK(sum >= stream.millicores);
-  sum = sum - std::exchange(stream.millicores, millicores) + millicores;
-  if (sum == 0) millicores_.erase(stream.record.user);
+  const auto microcores = static_cast<uint32_t>(std::lround(1e6 * cores));
+  if (microcores == stream.microcores) return;
+  const auto sum = microcores_.try_emplace({stream.record.user, stream.record.job_run}).first;
+  SG_CHECK(sum->second >= stream.microcores);
+  sum->second = sum->second - std::exchange(stream.microcores, microcores) + microcores;
+  if (sum->second == 0) microcores_.erase(sum);
 }
 
 UserLoads HeldStreams::by_user() const {
   UserLoads loads;
   for (const auto& [user, bytes] : admission_.unread_outside_jobs()) loads[user].unread_bytes = bytes;
-  for (const auto& [user, millicores] : millicores_)
-    loads[user].cores = 1e-3 * static_cast<double>(millicores);
+  for (const auto& [whose, microcores] : microcores_)
+    loads[whose.first].cores += 1e-6 * static_cast<double>(microcores);
   return loads;
+}
+
+std::map<RunTag, double> HeldStreams::cores_by_run() const {
+  std::map<RunTag, double> cores;
+  for (const auto& [whose, microcores] : microcores_)
+    cores[whose.second] += 1e-6 * static_cast<double>(microcores);
+  return cores;
 }
 
 void HeldStreams::note_job_change(HeldStream& stream) {
@@ -345,7 +352,10 @@ void HeldStreams::load(const std::string& model_id) {
   wanted.loading = true;
   loading_++;
   // Its oldest stream is the likeliest to be in the other nodes' catalogs.
-  models_.get(model_id, handlers_.source_of_model(streams_.at(*wanted.streams.begin())->record),
+  const StreamRecord& oldest = streams_.at(*wanted.streams.begin())->record;
+  // The node's own generator brings a job's models, so peers are asked only if that is slow to.
+  const bool asks_peers = oldest.job_run == 0 || wanted.retry_wait == kRetry.longest;
+  models_.get(model_id, asks_peers ? handlers_.source_of_model(oldest) : nullptr,
               [this, model_id](const ReadyModels::Result& result) { on_loaded(model_id, result.model); });
 }
 

@@ -51,7 +51,7 @@ struct HeldStream {
   pool::CoresTaken ended_decoders;  ///< A stream may move between nodes every second.
   Duration lag{};                   ///< Of the latest correction that this node timed.
   WaitingLag waiting_lag;
-  uint32_t millicores = 0;  ///< Its part of its user's, as of its last visit.
+  uint32_t microcores = 0;  ///< Its part of its user's, as of its last visit.
   /// Of a job's stream. Invariant: unless it is `kGiven`, its id waits for `take_job_changes`.
   enum class News : uint8_t { kNew, kChanged, kGiven } news = News::kNew;
 };
@@ -122,6 +122,7 @@ class HeldStreams {
   bool has_given_all_job_streams() const { return new_job_streams_ == 0; }
   /// The cores are up to a second old.
   UserLoads by_user() const;
+  std::map<RunTag, double> cores_by_run() const;
   std::set<std::string> model_ids() const { return admission_.model_ids(); }
 
  private:
@@ -164,8 +165,9 @@ class HeldStreams {
   size_t loading_ = 0;
   uint64_t refusals_ = 0;
   std::deque<StreamId> job_changes_;
-  size_t new_job_streams_ = 0;                  ///< Invariant: so many are `News::kNew`.
-  std::map<std::string, uint64_t> millicores_;  ///< Invariant: the sums of their users' streams', but for 0.
+  size_t new_job_streams_ = 0;  ///< Invariant: so many are `News::kNew`.
+  /// By user and run. Invariant: the sums of their streams', but for 0.
+  std::map<std::pair<std::string, RunTag>, uint64_t> microcores_;
 };
 
 }  // namespace seamgrid
