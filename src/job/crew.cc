@@ -89,7 +89,8 @@ void Crew::measure(const Sample& sample, Time now) {
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
     const Census census = take_census(now);
-    judge(*usual, census, now);
+    judge(*usual, census, sample.is_warm, now);
+    compare_speeds(sample, now);
     if (health_ == Health::kLate && census.shunned == 0 && sample.streams > Policy::kMissing + usual->streams)
       vigour_ = std::max(vigour_ * fading(Policy::kTick, Policy::kVigourFalls), Policy::kLeastVigour);
   } else {
@@ -120,6 +121,27 @@ std::optional<Lateness> Crew::usual_lateness(Time now) const {
   return Lateness{machine, std::max({streams, machine, disk}), disk};
 }
 
+void Crew::compare_speeds(const Sample& sample, Time now) {
+  std::vector<double> speeds;
+  for (const auto& [node, peer] : peers_) {
+    const Vitals* const vitals = present(node, now);
+    if (vitals != nullptr && vitals->speed > 0) speeds.push_back(vitals->speed);
+  }
+  if (speed_ > 0 || speeds.empty()) speeds.push_back(speed_ > 0 ? speed_ : sample.speed);
+  std::ranges::sort(speeds);
+  const double usual = speeds[speeds.size() / 2];
+  if (!(usual > 0)) return;
+  // One that is too idle to tell is taken for usual, by and by.
+  const bool tells = sample.speed > 0;
+  speed_ = std::lerp(tells ? sample.speed : usual, speed_ > 0 ? speed_ : usual,
+                     fading(sample.gap, tells ? Policy::kSpeedMemory : Policy::kVigourReturns));
+  const auto is_near = [&](double factor) {
+    return std::abs(std::log(speed_ / usual / factor)) < std::log(Policy::kSpeedStep);
+  };
+  if (!is_near(relative_speed_) || std::abs(speed_ / usual - 1) < 0.1)
+    relative_speed_ = is_near(1) ? 1 : speed_ / usual;
+}
+
 Crew::Census Crew::take_census(Time now) const {
   Census census{.spare = -static_cast<int>((peers_.size() + 1) / 2)};
   for (const auto& [node, peer] : peers_) {
@@ -141,15 +163,16 @@ Crew::Census Crew::take_census(Time now) const {
   return census;
 }
 
-void Crew::judge(const Lateness& usual, const Census& census, Time now) {
+void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time now) {
   const bool has_room = others_have_room(usual, census, now);
   const bool is_late = passes(lateness_, Policy::kLate, usual);
   (is_late ? late_until_ : late_since_) = now;
   if (health_ != Health::kShunned || is_freed(usual, census, now)) {
     if (health_ == Health::kShunned) freed_at_ = now;
-    health_ = now < late_until_ + Policy::kPatience       ? Health::kLate
-              : now >= majority_since_ + Policy::kProving ? Health::kFit
-                                                          : Health::kProving;
+    const bool is_proven = now >= majority_since_ + Policy::kProving && (is_warm || health_ == Health::kFit);
+    health_ = now < late_until_ + Policy::kPatience ? Health::kLate
+              : is_proven                           ? Health::kFit
+                                                    : Health::kProving;
   }
   // After two beats it has heard of any other that wants the same place. Without a fit majority, every commit
   // waits for a late machine anyway.
@@ -199,7 +222,8 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
                 .lateness = lateness_,
                 .sent_us = to_us(now.time_since_epoch()),
                 .record = record_,
-                .capacity = capacity()};
+                .capacity = capacity(),
+                .speed = speed_};
   if (const Peer& known = peers_.at(peer); known.vitals)
     vitals.echo_us = known.vitals->sent_us + to_us(now - known.heard_at);
   return vitals;

@@ -25,7 +25,9 @@ class Crew {
     Duration gap;        ///< Since the last tick.
     double streams = 0;  ///< The mean `lateness_of` their delays.
     bool disk_is_stalled = false;
-    bool counts = true;  ///< While no run has started, machines load models, and their delays say nothing.
+    double speed = 0;     ///< See `NodeNews`.
+    bool is_warm = true;  ///< Its node has caught up, and has its models.
+    bool counts = true;   ///< While no run has started, machines load models, and their delays say nothing.
   };
   /// Call it at each tick.
   void measure(const Sample& sample, Time now);
@@ -34,13 +36,15 @@ class Crew {
   Health health() const { return health_; }
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
-  double capacity() const { return vigour_; }
+  double capacity() const { return vigour_ * relative_speed_; }
   /// For the log.
   std::string describe(Time now) const;
   /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
   bool has_slow_disk() const { return has_slow_disk_; }
   /// For a beat to that peer, but for `work` and `ready`.
   Vitals vitals_for(NodeId peer, Time now) const;
+  /// The time of its last beat.
+  Time heard_at(NodeId peer) const { return peers_.at(peer).heard_at; }
   /// Null unless the peer's beats are coming.
   const Vitals* present(NodeId peer, Time now) const;
   /// Whether it may be handed streams of that run.
@@ -72,8 +76,9 @@ class Crew {
     double latest = 0;               ///< Of those that are late.
     double least_record = HUGE_VAL;  ///< Of those that are shunned.
   };
+  void compare_speeds(const Sample& sample, Time now);
   Census take_census(Time now) const;
-  void judge(const Lateness& usual, const Census& census, Time now);
+  void judge(const Lateness& usual, const Census& census, bool is_warm, Time now);
   bool all_are_needed(Time now) const { return now < all_needed_at_ + all_needed_for_; }
   /// Whether the others could take all of this machine's streams.
   bool others_have_room(const Lateness& usual, const Census& census, Time now);
@@ -95,7 +100,9 @@ class Crew {
   Time saw_shunned_at_ = Time::min();  ///< When any machine last was.
   Time all_needed_at_;
   Duration all_needed_for_{};
-  double vigour_ = 1;  ///< The part of an equal share of the work that it can bear.
+  double speed_ = 0;           ///< 0 until it is known.
+  double relative_speed_ = 1;  ///< To the median machine's.
+  double vigour_ = 1;          ///< The part of the work that its speed suggests that it can bear.
 };
 
 }  // namespace seamgrid

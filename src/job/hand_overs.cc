@@ -21,16 +21,16 @@ HandOvers::Move* HandOvers::find(Moves& moves, StreamId stream, NodeId peer, Sta
 }
 
 void HandOvers::on_mail(NodeId from, const StreamOffer& offer, Time now) {
-  const auto found = streams_.find(offer.stream);
+  const KnownStream* const stream = streams_.find(offer.stream);
   const bool takes =
-      found != streams_.end() && found->second.may_be_taken() && crew_.health() == Health::kFit &&
+      stream != nullptr && stream->may_be_taken() && !stream->is_cold && crew_.health() == Health::kFit &&
       (!offer.load ||
-       (now >= next_welcome_ && evens_out(*offer.load, (work() + found->second.work) / crew_.capacity())));
+       (now >= next_welcome_ && evens_out(*offer.load, (work() + stream->work) / crew_.capacity())));
   if (!takes) return send_(from, OfferAnswer{offer.stream, false});
   if (offer.load) next_welcome_ = now + Policy::kOfferEvery / 2;
   // It outlasts the other side's, which therefore stops no stream in vain.
   incoming_[offer.stream] = {from, now + 2 * Policy::kOfferLifetime};
-  found->second.share->prepare(found->second.record);
+  stream->share->prepare(stream->record);
 }
 
 void HandOvers::on_prepared(StreamId stream) {
@@ -43,7 +43,7 @@ void HandOvers::on_prepared(StreamId stream) {
 void HandOvers::on_mail(NodeId from, const OfferAnswer& answer, Time now) {
   Move* const move = find(outgoing_, answer.stream, from, Stage::kOffered);
   if (move == nullptr) return;
-  const KnownStream& stream = streams_.at(answer.stream);
+  const KnownStream& stream = streams_.all.at(answer.stream);
   if (!answer.is_prepared || !stream.spell) return void(outgoing_.erase(answer.stream));
   *move = {from, now + Policy::kOfferLifetime, Stage::kAccepted};
   stream.share->release(stream.record.job_stream);
@@ -59,10 +59,10 @@ void HandOvers::on_stopped(StreamId stream) {
 void HandOvers::on_mail(NodeId from, const StreamStopped& stopped, Time now) {
   Move* const move = find(incoming_, stopped.stream, from, Stage::kAccepted);
   if (move == nullptr) return;
-  KnownStream& stream = streams_.at(stopped.stream);
+  KnownStream& stream = streams_.all.at(stopped.stream);
   if (!stream.may_be_taken()) return void(incoming_.erase(stopped.stream));
   *move = {from, now + Policy::kAwaitBaton, Stage::kStopped};
-  stream.bid(std::nullopt, now);
+  streams_.bid(stream, std::nullopt, now);
 }
 
 void HandOvers::on_baton(StreamId stream, Blob state) {
@@ -73,7 +73,7 @@ void HandOvers::on_baton(StreamId stream, Blob state) {
 void HandOvers::on_mail(NodeId from, const Baton& baton, Time /*now*/) {
   if (find(incoming_, baton.stream, from, Stage::kStopped) == nullptr) return;
   incoming_.erase(baton.stream);
-  const KnownStream& stream = streams_.at(baton.stream);
+  const KnownStream& stream = streams_.all.at(baton.stream);
   stream.share->pass(stream.record.job_stream, baton.state);
 }
 
@@ -92,24 +92,23 @@ void HandOvers::review(Time now) {
 
 void HandOvers::end_failed(Time now) {
   std::erase_if(outgoing_, [&](const auto& move) {
-    const auto stream = streams_.find(move.first);
-    return stream == streams_.end() || !stream->second.spell || now >= move.second.deadline;
+    const KnownStream* const stream = streams_.find(move.first);
+    return stream == nullptr || !stream->spell || now >= move.second.deadline;
   });
   std::erase_if(incoming_, [&](const auto& move) {
-    const auto stream = streams_.find(move.first);
-    if (stream == streams_.end() || stream->second.share == nullptr) return true;
+    const KnownStream* const stream = streams_.find(move.first);
+    if (stream == nullptr || stream->share == nullptr) return true;
     if (now < move.second.deadline) return false;
-    if (move.second.stage == Stage::kStopped)
-      stream->second.share->pass(stream->second.record.job_stream, {});
+    if (move.second.stage == Stage::kStopped) stream->share->pass(stream->record.job_stream, {});
     return true;
   });
 }
 
 double HandOvers::work() const {
   double sum = 0;
-  for (const auto& [id, stream] : streams_) {
-    if (stream.spell ? !outgoing_.contains(id) : incoming_.contains(id)) sum += stream.work;
-  }
+  for (const KnownStream* const stream : streams_.held) sum += stream->work;
+  for (const auto& [id, move] : outgoing_) sum -= streams_.all.at(id).spell ? streams_.all.at(id).work : 0;
+  for (const auto& [id, move] : incoming_) sum += streams_.all.at(id).spell ? 0 : streams_.all.at(id).work;
   return sum;
 }
 
@@ -117,19 +116,30 @@ void HandOvers::make_offers(Time now) {
   const auto must_go = [&](const KnownStream& stream) {
     return crew_.health() == Health::kShunned || !stream.is_placed;
   };
-  const auto evens = [&] { return now >= next_offer_ && outgoing_.empty(); };
+  const bool is_due = now >= next_offer_;
+  if (is_due) next_offer_ = now + Policy::kOfferEvery - Policy::kTick;
+  if (!is_due && crew_.health() != Health::kShunned) return;
+  double own = work();
+  const bool is_uneven = std::ranges::any_of(crew_.peers(), [&](NodeId node) {
+    const Vitals* const vitals = crew_.present(node, now);
+    return vitals != nullptr && vitals->health == Health::kFit &&
+           evens_out(own / crew_.capacity(), vitals->work / vitals->capacity);
+  });
+  const auto evens = [&] { return is_due && is_uneven && outgoing_.empty(); };
   std::vector<KnownStream*> candidates;
-  for (auto& [id, stream] : streams_) {
-    const bool is_free =
-        stream.spell && stream.spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(id);
-    if (is_free && (must_go(stream) || (evens() && now >= stream.moved_at + Policy::kSettle)))
-      candidates.push_back(&stream);
+  for (KnownStream* const stream : streams_.held) {
+    if ((must_go(*stream) || (evens() && now >= stream->moved_at + Policy::kSettle)) &&
+        stream->spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(stream->record.id))
+      candidates.push_back(stream);
   }
   // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns.
-  std::ranges::stable_sort(candidates, {}, &KnownStream::moved_at);
-  double own = work();
+  // Small ones go last, by size, or ten thousand would take all night.
+  std::ranges::sort(candidates, {}, [&](const KnownStream* stream) {
+    return std::tuple(-std::min(stream->work, Policy::kSmallShare * own), stream->moved_at,
+                      stream->record.id);
+  });
   std::map<NodeId, double> offered;
-  for (const auto& [id, move] : outgoing_) offered[move.peer] += streams_.at(id).work;
+  for (const auto& [id, move] : outgoing_) offered[move.peer] += streams_.all.at(id).work;
   for (KnownStream* const stream : candidates) {
     if (outgoing_.size() >= Policy::kOffersAtOnce) break;
     std::optional<std::pair<double, NodeId>> least;
@@ -147,7 +157,6 @@ void HandOvers::make_offers(Time now) {
     offered[successor] += stream->work;
     own -= stream->work;
     stream->moved_at = now;
-    next_offer_ = now + Policy::kOfferEvery;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "job/crew.h"
 #include "job/share.h"
@@ -16,21 +17,37 @@ struct KnownStream {
   double work = 0;           ///< Known with `share`, like the next two.
   std::optional<Spell> spell;
   bool is_resting = false;
-  Time moved_at;  ///< When its clock started, or this generator last took or offered it.
+  Time moved_at;               ///< When its clock started, or this generator last took or offered it.
+  std::optional<NodeId> heir;  ///< That this generator has named in its spell.
+  bool is_cold = false;        ///< This node couldn't decode it at once.
 
-  void bid(std::optional<Time> last_progress, Time now) {
-    share->bid(record, last_progress);
-    spell.emplace();
-    moved_at = now;
-  }
   bool may_be_taken() const { return share != nullptr && is_placed && !spell && !is_resting; }
 };
-using KnownStreams = std::map<StreamId, KnownStream>;
+
+struct KnownStreams {
+  std::unordered_map<StreamId, KnownStream> all;
+  std::vector<KnownStream*> held;  ///< Invariant: exactly those with a spell.
+  bool have_new_claims = false;    ///< `held` or its heirs have changed since the last beat.
+
+  KnownStream* find(StreamId id) {
+    const auto found = all.find(id);
+    return found != all.end() ? &found->second : nullptr;
+  }
+  void bid(KnownStream& stream, std::optional<Time> last_progress, Time now) {
+    stream.share->bid(stream.record, last_progress);
+    stream.spell.emplace();
+    stream.moved_at = now;
+    stream.heir.reset();
+    held.push_back(&stream);
+    have_new_claims = true;
+  }
+};
+
 using SendTakeoverMail = std::function<void(NodeId to, const TakeoverMail&)>;
 
 /// Moves streams between generators that are both alive: all from a machine that is shunned, and otherwise a
-/// few at a time, from more expected work to less. Each of the latter lowers the sum of the squares of the
-/// machines' work, so they come to an end.
+/// few at a time, from more expected work for its capacity to less. Each of the latter lowers the greater of
+/// two machines' loads, so they come to an end.
 ///
 /// No step is needed for safety. If one is lost, the stream shows no progress, and is taken over.
 class HandOvers {

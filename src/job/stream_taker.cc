@@ -44,23 +44,27 @@ void StreamTaker::follow(std::shared_ptr<const JobCatalog> catalog, std::map<Run
       });
     });
   }
-  takeover_.follow(catalog_->streams, std::move(runs), loop_.now());
-  for (const auto& [stream, replica] : replicas_) tell(stream, replica);
+  const Time now = loop_.now();
+  takeover_.follow(catalog_->streams, runs, now);
+  for (const auto& [stream, replica] : replicas_) tell(stream, replica, now);
   const std::vector<NodeId> peers = takeover_.peers();
   links_.keep(Topic::kStreams, {peers.begin(), peers.end()});
 }
 
 void StreamTaker::on_news(const NodeNews& news) {
-  takeover_.on_disk(news.is_stalled);
+  const Time now = loop_.now();
+  takeover_.on_node(news.is_stalled, 0);
   for (const StreamNews& stream : news.streams) {
-    tell(stream.id, replicas_[stream.id] = {stream.run, stream.committed, stream.cursor.done,
-                                            news.made_at() - TakeoverPolicy::Ms(stream.unused_ms)});
+    tell(stream.id,
+         replicas_[stream.id] = {stream.run, stream.committed, stream.cursor.done,
+                                 news.made_at() - TakeoverPolicy::Ms(stream.unused_ms)},
+         now);
   }
 }
 
-void StreamTaker::tell(StreamId stream, const Replica& replica) {
-  const Time now = loop_.now();
-  takeover_.on_replica(stream, replica.committed, replica.is_done, now - replica.used_at, now);
+void StreamTaker::tell(StreamId stream, const Replica& replica, Time now) {
+  takeover_.on_replica(stream, {replica.committed, replica.is_done, now - replica.used_at, replica.is_cold},
+                       now);
 }
 
 void StreamTaker::tick() {

@@ -24,9 +24,10 @@ class StreamTaker {
     Round committed = 0;
     bool is_done = false;
     Time used_at;
+    bool is_cold = false;
   };
 
-  void tell(StreamId stream, const Replica& replica);
+  void tell(StreamId stream, const Replica& replica, Time now);
   void tick();
 
   const NodeId self_;
@@ -34,7 +35,8 @@ class StreamTaker {
   GeneratorLinks& links_;
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
   std::map<RunTag, Share*> ready_;
-  std::map<StreamId, Replica> replicas_;  ///< A stream's news may come before the catalog that has it.
+  std::unordered_map<StreamId, Replica>
+      replicas_;  ///< A stream's news may come before the catalog that has it.
   Takeover takeover_;
   const std::unique_ptr<Timer> timer_;
   const std::shared_ptr<Takeover*> alive_ = std::make_shared<Takeover*>(&takeover_);

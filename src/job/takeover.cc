@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/overloaded.h"
+#include "base/pack.h"
 #include "job/takeover_policy.h"
 
 namespace seamgrid {
@@ -26,48 +27,66 @@ Time Takeover::awake(Time now) {
   return now - stalled_;
 }
 
-void Takeover::follow(const std::vector<StreamRecord>& streams, std::map<RunTag, Run> runs, Time now) {
+void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<RunTag, Run>& runs, Time now) {
   now = awake(now);
-  runs_ = std::move(runs);
-  for (auto& [id, stream] : streams_) stream.is_placed = false;
+  runs_.clear();
+  for (const auto& [tag, run] : runs) runs_[tag] = {run};
+  for (auto& [id, stream] : streams_.all) stream.is_placed = stream.is_resting = false;
   for (const StreamRecord& record : streams) {
-    KnownStream& stream = streams_[record.id];
+    KnownStream& stream = streams_.all[record.id];
     stream.record = record;
     stream.is_placed = std::ranges::count(record.replicas, self_) != 0;
-    watches_.try_emplace(record.id, Watch{.progress_at = now});
+    if (watches_.try_emplace(record.id, Watch{.progress_at = now}).second) doubtful_.insert(record.id);
   }
-  std::erase_if(streams_, [&](const auto& each) {
-    return !runs_.contains(each.second.record.job_run) || (!each.second.is_placed && !each.second.spell);
+  std::erase_if(streams_.all, [&](const auto& each) {
+    const auto& [id, stream] = each;
+    if (runs_.contains(stream.record.job_run) && (stream.is_placed || stream.spell)) return false;
+    watches_.erase(id);
+    doubtful_.erase(id);
+    cold_ -= stream.is_cold ? 1 : 0;
+    return true;
   });
-  std::erase_if(watches_, [&](const auto& each) { return !streams_.contains(each.first); });
   std::set<NodeId> peers;
-  for (auto& [id, stream] : streams_) {
-    const Run& run = runs_.at(stream.record.job_run);
+  streams_.held.clear();
+  for (auto& [id, stream] : streams_.all) {
+    FollowedRun& run = runs_.at(stream.record.job_run);
+    const uint32_t index = stream.record.job_stream;
     if (std::exchange(stream.share, run.share) != run.share) {
-      stream.work = run.share != nullptr ? run.share->expected_work(stream.record.job_stream) : 0;
-      stream.spell.reset();
+      stream.work = run.share != nullptr ? run.share->expected_work(index) : 0;
     }
+    if (stream.spell) streams_.held.push_back(&stream);
     if (std::exchange(stream.has_started, run.has_started) != run.has_started) stream.moved_at = now;
     peers.insert(stream.record.replicas.begin(), stream.record.replicas.end());
+    run.streams.resize(std::max<size_t>(run.streams.size(), index + size_t{1}));
+    run.streams[index] = &stream;
   }
   peers.erase(self_);
+  for (const auto& [node, peer] : peers_) {
+    // It may have claimed streams that weren't known here yet.
+    set_claims(node, peers.contains(node) ? peer.claims : std::vector<Claim>(), std::nullopt);
+  }
+  std::erase_if(peers_, [&](const auto& peer) { return !peers.contains(peer.first); });
+  for (const NodeId node : peers) peers_[node];
   crew_.set_peers(peers);
+  streams_.have_new_claims = true;
   look_at_shares();
   hand_overs_.review(now);
-  SG_CHECK(watches_.size() == streams_.size());
+  SG_CHECK(watches_.size() == streams_.all.size());
 }
 
-void Takeover::on_replica(StreamId stream, Round committed, bool is_done, Duration unused, Time now) {
+void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
   now = awake(now);
   const auto found = watches_.find(stream);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  const bool has_grown = std::exchange(watch.committed, committed) < committed;
-  watch.is_done = is_done;
+  const bool has_grown = std::exchange(watch.committed, replica.committed) < replica.committed;
+  if (std::exchange(watch.is_done, replica.is_done) && !replica.is_done) doubtful_.insert(stream);
+  if (const bool is_cold = replica.is_cold && !replica.is_done; is_cold || cold_ != 0)
+    cold_ += size_t(is_cold) - size_t(std::exchange(streams_.all.at(stream).is_cold, is_cold));
   // Rounds count only with a client's word, since replicas also copy them from each other. A client that
   // claims nothing is a generator of an older release, or one whose beats don't come here.
-  const Time used_at = now - unused;
-  if ((has_grown || watch.claims.empty()) && used_at > watch.closed_at + Policy::kClientsSpeakEvery)
+  const Time used_at = now - replica.unused;
+  if ((has_grown || watch.claimants.empty()) && used_at > watch.closed_at + Policy::kClientsSpeakEvery)
     watch.progress_at = std::max(watch.progress_at, used_at);
 }
 
@@ -82,62 +101,114 @@ void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
 }
 
 void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
+  const auto found = peers_.find(from);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  if (beat.claims_sum != peer.claims_sum) {
+    // Without them, it is told in the next beat that they aren't known.
+    set_claims(from, beat.claims.value_or(std::vector<Claim>()), std::nullopt);
+    peer.claims_sum = beat.claims ? beat.claims_sum : 0;
+  }
   crew_.on_vitals(from, beat.vitals, now);
-  const Beat before = std::exchange(beats_[from], beat);
-  has_news_ |= before.votes != beat.votes;
-  for (const Claim& claim : before.claims) {
-    const auto watch = watches_.find(claim.stream);
-    if (watch == watches_.end() || std::ranges::binary_search(beat.claims, claim.stream, {}, &Claim::stream))
-      continue;
-    watch->second.end_claim(from);
+  has_news_ |= peer.beat.votes != beat.votes;
+  peer.beat = {.known_sum = beat.known_sum, .hold_ups = beat.hold_ups, .votes = beat.votes};
+  for (const HoldUp& held_up : beat.hold_ups) {
+    if (watches_.contains(held_up.stream)) doubtful_.insert(held_up.stream);
   }
-  for (const Claim& claim : beat.claims) {
-    const auto watch = watches_.find(claim.stream);
-    if (watch == watches_.end()) continue;
-    const Duration stalled = milliseconds(claim.stalled_ms);
-    watch->second.claims[from] = {now - stalled, stalled >= Policy::kPatience};
-    if (stalled < Policy::kPatience) watch->second.heir = claim.heir;
+}
+
+void Takeover::set_claims(NodeId node, std::vector<Claim> claims, std::optional<Time> closed_at) {
+  Peer& peer = peers_.at(node);
+  for (const Claim& claim : peer.claims) {
+    if (std::ranges::binary_search(claims, claim.stream, {}, &Claim::stream)) continue;
+    const auto found = watches_.find(claim.stream);
+    if (found == watches_.end() || std::erase(found->second.claimants, node) == 0) continue;
+    Watch& watch = found->second;
+    watch.progress_at = std::max(watch.progress_at, crew_.heard_at(node) - hold_up(peer, claim.stream));
+    watch.closed_at = closed_at.value_or(watch.closed_at);
+    doubtful_.insert(claim.stream);
   }
+  for (const Claim& claim : claims) {
+    const auto found = watches_.find(claim.stream);
+    if (found == watches_.end()) continue;
+    Watch& watch = found->second;
+    if (std::ranges::count(watch.claimants, node) == 0) watch.claimants.push_back(node);
+    // One that has been away repeats its old claims for a while.
+    if (watch.claimants.back() == node) watch.heir = claim.heir;
+  }
+  peer.claims = std::move(claims);
 }
 
 void Takeover::on_down(NodeId node, Time now) {
   now = awake(now);
+  if (const auto peer = peers_.find(node); peer != peers_.end()) {
+    set_claims(node, {}, now);
+    peer->second.beat = {};
+    peer->second.claims_sum = 0;
+  }
   crew_.on_down(node, now);
   hand_overs_.on_down(node);
-  beats_.erase(node);
-  for (auto& [id, watch] : watches_) {
-    if (watch.end_claim(node)) watch.closed_at = now;
-  }
   has_news_ = true;
 }
 
 void Takeover::look_at_shares() {
-  std::map<RunTag, Share::Look> looks;
-  for (const auto& [tag, run] : runs_) {
-    if (run.share != nullptr) looks[tag] = run.share->look();
-  }
+  const std::vector<KnownStream*> before = std::exchange(streams_.held, {});
+  for (KnownStream* const stream : before) stream->spell.reset();
+  streams_.held.reserve(before.size());
   double lateness = 0;
   size_t clocked = 0;
-  for (auto& [id, stream] : streams_) {
-    if (stream.share == nullptr) continue;
-    Share::Look& look = looks.at(stream.record.job_run);
-    const uint32_t index = stream.record.job_stream;
-    const auto spell = look.spells.find(index);
-    stream.spell = spell != look.spells.end() ? std::optional(spell->second) : std::nullopt;
-    stream.is_resting = look.resting.contains(index);
-    if (look.prepared.contains(index)) hand_overs_.on_prepared(id);
-    if (stream.spell && stream.spell->stage == Spell::Stage::kStopped) hand_overs_.on_stopped(id);
-    if (auto baton = look.batons.extract(index)) hand_overs_.on_baton(id, std::move(baton.mapped()));
-    // A machine that is late has better uses for its link.
-    const NodeId heir = watches_.at(id).heir.value_or(self_);
-    if (auto baton = look.spare_batons.extract(index);
-        baton && heir != self_ && crew_.health() < Health::kLate)
-      send_(heir, SpareBaton{id, std::move(baton.mapped())});
-    if (!stream.spell || !stream.spell->behind) continue;
-    lateness += Crew::lateness_of(*stream.spell->behind, Policy::kPromptCommit);
-    ++clocked;
+  for (auto& [tag, run] : runs_) {
+    if (run.share == nullptr) continue;
+    const auto [sum, count] = look_at(run);
+    lateness += sum;
+    clocked += count;
   }
   streams_lateness_ = lateness / static_cast<double>(std::max<size_t>(clocked, 1));
+  streams_.have_new_claims |= before.size() != streams_.held.size();
+  for (const KnownStream* const stream : before) {
+    if (stream->spell) continue;
+    watches_.at(stream->record.id).progress_at = looked_at_;
+    doubtful_.insert(stream->record.id);
+    streams_.have_new_claims = true;
+  }
+  looked_at_ = called_at_ - stalled_;
+}
+
+std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
+  Share::Look look = run.share->look();
+  const auto with = [&](uint32_t index, const auto& act) {
+    if (index < run.streams.size() && run.streams[index] != nullptr) act(*run.streams[index]);
+  };
+  std::pair<double, size_t> lateness;
+  for (const auto& [index, spell] : look.spells) {
+    with(index, [&, &spell = spell](KnownStream& stream) {
+      stream.spell = spell;
+      streams_.held.push_back(&stream);
+      if (spell.behind > Policy::kPromptCommit)
+        lateness.first += Crew::lateness_of(*spell.behind, Policy::kPromptCommit);
+      lateness.second += spell.behind ? 1 : 0;
+    });
+  }
+  for (const uint32_t index : std::exchange(run.resting, std::move(look.resting)))
+    with(index, [](KnownStream& stream) { stream.is_resting = false; });
+  for (const uint32_t index : run.resting) with(index, [](KnownStream& stream) { stream.is_resting = true; });
+  for (const uint32_t index : look.prepared)
+    with(index, [&](const KnownStream& stream) { hand_overs_.on_prepared(stream.record.id); });
+  for (const auto& [index, spell] : look.spells) {
+    if (spell.stage == Spell::Stage::kStopped)
+      with(index, [&](const KnownStream& stream) { hand_overs_.on_stopped(stream.record.id); });
+  }
+  for (auto& baton : look.batons)
+    with(baton.first,
+         [&](const KnownStream& stream) { hand_overs_.on_baton(stream.record.id, std::move(baton.second)); });
+  // A machine that is late has better uses for its link.
+  if (crew_.health() >= Health::kLate) return lateness;
+  for (auto& baton : look.spare_batons) {
+    with(baton.first, [&](const KnownStream& stream) {
+      if (stream.heir) send_(*stream.heir, SpareBaton{stream.record.id, std::move(baton.second)});
+    });
+  }
+  return lateness;
 }
 
 void Takeover::tick(Time now) {
@@ -145,39 +216,63 @@ void Takeover::tick(Time now) {
   now = awake(now);
   const Health before = crew_.health();
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
-  crew_.measure({gap, streams_lateness_, disk_is_stalled_, has_started}, now);
+  const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
+  crew_.measure({gap, streams_lateness_, disk_is_stalled_, speed_, is_warm, has_started}, now);
   if (crew_.health() != before) spdlog::info("this machine is {}", crew_.describe(now));
   bool beats = now >= next_beat_;
+  for (auto& [node, peer] : peers_) {
+    if (!std::exchange(peer.vouches, crew_.present(node, now) != nullptr) || peer.vouches) continue;
+    for (const Claim& claim : peer.claims) {
+      if (watches_.contains(claim.stream)) doubtful_.insert(claim.stream);
+    }
+    has_news_ = true;
+  }
   if (!std::exchange(has_news_, false) && !beats) return;
   look_at_shares();
-  for (auto& [id, stream] : streams_) beats |= consider(stream, watches_.at(id), now);
+  beats |= consider_doubtful(now);
   hand_overs_.review(now);
   if (now >= next_heirs_) name_heirs(now);
   if (beats) send_beats(now);
 }
 
-bool Takeover::Watch::end_claim(NodeId node) {
-  const auto ended = claims.extract(node);
-  if (ended) progress_at = std::max(progress_at, ended.mapped().progress_at);
-  return !ended.empty();
+Duration Takeover::hold_up(const Peer& peer, StreamId stream) {
+  const auto found = std::ranges::lower_bound(peer.beat.hold_ups, stream, {}, &HoldUp::stream);
+  return milliseconds(found != peer.beat.hold_ups.end() && found->stream == stream ? found->ms : 0);
 }
 
-Time Takeover::last_progress(const Watch& watch) {
+Time Takeover::last_progress(StreamId stream, const Watch& watch) const {
+  Time last = Time::min();
+  bool is_withheld = !watch.claimants.empty();
+  for (const NodeId node : watch.claimants) {
+    const Duration held_up = hold_up(peers_.at(node), stream);
+    last = std::max(last, crew_.heard_at(node) - held_up);
+    is_withheld &= held_up >= Policy::kPatience;
+  }
   // New rounds don't make up for a generator's own word that the stream is held up.
-  const bool is_withheld = !watch.claims.empty() && std::ranges::all_of(watch.claims, [](const auto& claim) {
-    return claim.second.is_withheld;
+  return is_withheld ? last : std::max(last, watch.progress_at);
+}
+
+bool Takeover::consider_doubtful(Time now) {
+  bool is_urgent = false;
+  std::erase_if(doubtful_, [&](StreamId id) {
+    KnownStream& stream = streams_.all.at(id);
+    Watch& watch = watches_.at(id);
+    is_urgent |= consider(stream, watch, now);
+    const bool is_sure =
+        stream.spell || watch.is_done || std::ranges::any_of(watch.claimants, [&](NodeId node) {
+          return peers_.at(node).vouches && hold_up(peers_.at(node), id) == Duration();
+        });
+    SG_CHECK(!is_sure || !watch.votes);
+    return is_sure;
   });
-  Time last = is_withheld ? Time::min() : watch.progress_at;
-  for (const auto& [node, claim] : watch.claims) last = std::max(last, claim.progress_at);
-  return last;
+  return is_urgent;
 }
 
 bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
-  if (stream.spell) watch.progress_at = now;
-  const Time last = last_progress(watch);
+  const Time last = last_progress(stream.record.id, watch);
   const Duration patience = stream.has_started || !watch.heir ? Policy::kPatience : Policy::kWhileOpening;
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
-                     (now >= last + patience || (watch.claims.empty() && last <= watch.closed_at));
+                     (now >= last + patience || (watch.claimants.empty() && last <= watch.closed_at));
   const bool is_new = votes && !watch.votes;
   watch.votes = votes;
   // Before the clocks start, a bid harms nobody. So a job opens in a cluster that is being upgraded, too.
@@ -191,16 +286,17 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   if (!stream.may_be_taken() || now < *watch.outvoted_since + turns_before(stream, watch, now)) return is_new;
   spdlog::debug("bidding for {}", record.name);
   if (watch.baton.size() != 0) stream.share->pass(record.job_stream, std::exchange(watch.baton, {}));
-  stream.bid(last + stalled_, now);
+  streams_.bid(stream, last + stalled_, now);
   watch.heir = self_;
   watch.votes = false;
+  watch.outvoted_since.reset();
   return true;
 }
 
 size_t Takeover::count_votes(const StreamRecord& stream, Time now) const {
   return std::ranges::count_if(stream.replicas, [&](NodeId node) {
     return node == self_ || (crew_.present(node, now) != nullptr &&
-                             std::ranges::binary_search(beats_.at(node).votes, stream.id));
+                             std::ranges::binary_search(peers_.at(node).beat.votes, stream.id));
   });
 }
 
@@ -213,7 +309,7 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
   };
   Duration turns{};
   for (const NodeId node : record.replicas) {
-    if (node == self_ || watch.claims.contains(node)) continue;
+    if (node == self_ || std::ranges::count(watch.claimants, node) != 0) continue;
     const Vitals* const vitals = crew_.present(node, now);
     if (vitals != nullptr && vitals->is_ready(record.job_run)) {
       if (rank(node, vitals->health) < rank(self_, crew_.health()))
@@ -226,18 +322,16 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
 }
 
 void Takeover::name_heirs(Time now) {
-  next_heirs_ = now + Policy::kNameHeirsEvery;
-  std::vector<const KnownStream*> held;
-  for (const auto& [id, stream] : streams_) {
-    // A bid may fail while replicas load their models. It is then made again from the same place.
-    if (stream.spell && stream.has_started) held.push_back(&stream);
-  }
+  next_heirs_ = now + std::max(Policy::kNameHeirsEvery, Policy::kRestPerHeir * std::ssize(streams_.held));
+  // A bid may fail while replicas load their models. It is then made again from the same place.
+  std::vector<KnownStream*> held;
+  std::ranges::copy_if(streams_.held, std::back_inserter(held), &KnownStream::has_started);
   // The largest first, each to whoever would have least. What they have now counts half, since one that has
   // nothing must not get them all to catch up with at once.
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
   std::map<NodeId, double> bequeathed;
   std::vector<std::tuple<Health, double, NodeId, const Vitals*>> others;
-  for (const KnownStream* stream : held) {
+  for (KnownStream* const stream : held) {
     others.clear();
     for (const NodeId node : stream->record.replicas) {
       const Vitals* const vitals = crew_.present(node, now);
@@ -252,36 +346,56 @@ void Takeover::name_heirs(Time now) {
     std::pair best(HUGE_VAL, self_);
     for (const auto& [health, record, node, vitals] : others)
       best = std::min(best, {(bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
-    const NodeId heir = best.second;
-    watches_.at(stream->record.id).heir = heir;
-    bequeathed[heir] += stream->work;
+    const std::optional<NodeId> heir = others.empty() ? std::nullopt : std::optional(best.second);
+    streams_.have_new_claims |= std::exchange(stream->heir, heir) != heir;
+    bequeathed[best.second] += stream->work;
+  }
+}
+
+void Takeover::make_claims() {
+  std::vector<KnownStream*> held = streams_.held;
+  std::ranges::sort(held, {}, [](const KnownStream* stream) { return stream->record.id; });
+  for (auto& [node, peer] : peers_) peer.own_claims.clear();
+  for (const KnownStream* const stream : held) {
+    const Claim claim{stream->record.id, stream->heir.value_or(self_)};
+    watches_.at(claim.stream).heir = claim.heir;
+    for (const NodeId node : stream->record.replicas) {
+      if (node != self_) peers_.at(node).own_claims.push_back(claim);
+    }
+  }
+  for (auto& [node, peer] : peers_) {
+    const uint64_t sum = checksum(pack(peer.own_claims));
+    if (std::exchange(peer.own_sum, sum) != sum) peer.beat.known_sum = 0;
   }
 }
 
 void Takeover::send_beats(Time now) {
   next_beat_ = now + Policy::kBeat - Policy::kTick / 2;
+  if (std::exchange(streams_.have_new_claims, false)) make_claims();
   std::map<NodeId, Beat> beats;
-  for (const auto& [id, stream] : streams_) {
-    const Watch& watch = watches_.at(id);
-    const std::vector<NodeId>& replicas = stream.record.replicas;
-    if (watch.votes) {
-      for (const NodeId node : replicas) beats[node].votes.push_back(id);
-    }
-    if (!stream.spell) continue;
-    const bool is_to_blame = crew_.is_to_blame() || !crew_.has_majority_of(replicas, now);
-    const Duration stalled = is_to_blame ? std::min(stream.spell->waited, Policy::kLongestDelay) : Duration();
-    const Claim claim{id, watch.heir.value_or(self_), static_cast<uint32_t>(stalled / milliseconds(1))};
-    for (const NodeId node : replicas) beats[node].claims.push_back(claim);
+  for (const StreamId id : doubtful_) {
+    if (!watches_.at(id).votes) continue;
+    for (const NodeId node : streams_.all.at(id).record.replicas) beats[node].votes.push_back(id);
+  }
+  for (const KnownStream* const stream : streams_.held) {
+    const Duration waited = std::min(stream->spell->waited, Policy::kLongestDelay);
+    const std::vector<NodeId>& replicas = stream->record.replicas;
+    if (waited < Policy::kBeat || (!crew_.is_to_blame() && crew_.has_majority_of(replicas, now))) continue;
+    for (const NodeId node : replicas)
+      beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
   }
   const double work = hand_overs_.work();
-  for (const NodeId peer : crew_.peers()) {
-    Beat& beat = beats[peer];
-    beat.vitals = crew_.vitals_for(peer, now);
+  for (const auto& [node, peer] : peers_) {
+    Beat& beat = beats[node];
+    std::ranges::sort(beat.hold_ups, {}, &HoldUp::stream);
+    std::tie(beat.claims_sum, beat.known_sum) = std::tie(peer.own_sum, peer.claims_sum);
+    if (peer.beat.known_sum != peer.own_sum) beat.claims = peer.own_claims;
+    beat.vitals = crew_.vitals_for(node, now);
     beat.vitals.work = work;
     for (const auto& [tag, run] : runs_) {
       if (run.share != nullptr) beat.vitals.ready.push_back(tag);
     }
-    send_(peer, std::move(beat));
+    send_(node, std::move(beat));
   }
 }
 

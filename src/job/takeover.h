@@ -12,6 +12,9 @@ namespace seamgrid {
 ///
 /// The vote is Raft's pre-vote: a generator that is cut off never bids, and so evicts nobody. Views that
 /// differ can only cost a second bid, since the log's epochs decide who has the stream.
+///
+/// A beat renews all of its sender's claims, so another generator's stream costs nothing while that one is
+/// well.
 class Takeover {
  public:
   struct Run {
@@ -24,13 +27,22 @@ class Takeover {
   Takeover& operator=(const Takeover&) = delete;
 
   /// The streams of those runs that are placed on this node. The shares must last until the next call.
-  void follow(const std::vector<StreamRecord>& streams, std::map<RunTag, Run> runs, Time now);
+  void follow(const std::vector<StreamRecord>& streams, const std::map<RunTag, Run>& runs, Time now);
   /// The generators that it must have links to.
   std::vector<NodeId> peers() const { return crew_.peers(); }
 
-  /// What this node's replica of a stream has. `unused` is the time since a client last spoke of it there.
-  void on_replica(StreamId stream, Round committed, bool is_done, Duration unused, Time now);
-  void on_disk(bool is_stalled) { disk_is_stalled_ = is_stalled; }
+  /// What this node's replica of a stream has.
+  struct Replica {
+    Round committed = 0;
+    bool is_done = false;
+    Duration unused{};  ///< Since a client last spoke of it there.
+    bool is_cold = false;
+  };
+  void on_replica(StreamId stream, const Replica& replica, Time now);
+  /// See `NodeNews`.
+  void on_node(bool disk_is_stalled, double speed) {
+    std::tie(disk_is_stalled_, speed_) = std::pair(disk_is_stalled, speed);
+  }
   void on_mail(NodeId from, const TakeoverMail& mail, Time now);
   /// The link to that generator has closed.
   void on_down(NodeId node, Time now);
@@ -43,53 +55,70 @@ class Takeover {
   bool is_slow() const { return health() >= Health::kLate || crew_.has_slow_disk(); }
 
  private:
-  struct HeardClaim {
-    Time progress_at;
-    bool is_withheld = false;
-  };
   /// What this generator has seen of a stream. Times are by `awake`.
   struct Watch {
-    std::map<NodeId, HeardClaim> claims;  ///< Invariant: those of each peer's last beat, while it is up.
-    std::optional<NodeId> heir;           ///< By the last claim, which may be this generator's.
-    Time progress_at;                     ///< By all but `claims`.
-    Time closed_at = Time::min();         ///< When the link to its last generator did.
-    std::optional<Round> committed;       ///< Nothing until its own node has shown the replica.
-    Blob baton;                           ///< The last spare one.
+    std::vector<NodeId> claimants;   ///< Invariant: the peers whose `Peer::claims` have it, the newest last.
+    std::optional<NodeId> heir;      ///< By the last claim, which may be this generator's.
+    Time progress_at;                ///< By all but `claimants`.
+    Time closed_at = Time::min();    ///< When the link to its last generator did.
+    std::optional<Round> committed;  ///< Nothing until its own node has shown the replica.
+    Blob baton;                      ///< The last spare one.
     bool is_done = false;
     bool votes = false;
     std::optional<Time> outvoted_since;
-
-    /// Returns whether that node had one.
-    bool end_claim(NodeId node);
+  };
+  struct Peer {
+    Beat beat;  ///< Its last, without the claims. Empty while it is down, like the next two.
+    std::vector<Claim> claims;
+    uint64_t claims_sum = 0;
+    bool vouches = false;           ///< It was present at the last look.
+    std::vector<Claim> own_claims;  ///< For it.
+    uint64_t own_sum = 0;
+  };
+  struct FollowedRun : Run {
+    std::vector<KnownStream*> streams;  ///< By index, and null where unknown.
+    std::set<uint32_t> resting;
   };
 
   /// The time, less this generator's own stalls. Nobody else is to blame for what it missed in those.
   Time awake(Time now);
   void on_beat(NodeId from, const Beat& beat, Time now);
-  static Time last_progress(const Watch& watch);
-  /// Returns whether the others should hear of it at once.
+  /// Those that end count as progress until the peer's last beat.
+  void set_claims(NodeId node, std::vector<Claim> claims, std::optional<Time> closed_at);
+  static Duration hold_up(const Peer& peer, StreamId stream);
+  Time last_progress(StreamId stream, const Watch& watch) const;
+  /// These two return whether the others should hear of it at once.
+  bool consider_doubtful(Time now);
   bool consider(KnownStream& stream, Watch& watch, Time now);
   size_t count_votes(const StreamRecord& stream, Time now) const;
   /// How long those get that should take it before this generator does.
   Duration turns_before(const KnownStream& stream, const Watch& watch, Time now) const;
+  /// Returns the sum of its clocked streams' lateness, and their number.
+  std::pair<double, size_t> look_at(FollowedRun& run);
   void name_heirs(Time now);
+  void make_claims();
   void send_beats(Time now);
 
   const NodeId self_;
   const SendTakeoverMail send_;
-  std::map<RunTag, Run> runs_;
+  std::map<RunTag, FollowedRun> runs_;
   KnownStreams streams_;
-  std::map<StreamId, Watch> watches_;  ///< Invariant: one for each of `streams_`.
-  std::map<NodeId, Beat> beats_;       ///< Each peer's last, while it is up.
+  std::unordered_map<StreamId, Watch> watches_;  ///< Invariant: one for each of `streams_`.
+  std::map<NodeId, Peer> peers_;                 ///< Invariant: one for each of the crew's.
+  /// Invariant: any other stream is held here, done, or claimed without a hold-up by a peer that `vouches`.
+  std::set<StreamId> doubtful_;
+  size_t cold_ = 0;  ///< Of `streams_`.
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
   double streams_lateness_ = 0;  ///< At the last look.
   bool disk_is_stalled_ = false;
+  double speed_ = 0;
 
   Time ticked_at_;
   Time called_at_;
   Duration stalled_{};
   // By `awake`.
+  Time looked_at_;
   Time next_beat_;
   Time next_heirs_;
   bool has_news_ = false;  ///< A link has closed, or votes have changed.

@@ -93,7 +93,7 @@ class Crews {
     machine.takeover.emplace(id, std::bind_front(&Crews::send, this, id), loop.now());
     follow(id);
     for (const StreamRecord& stream : streams)
-      machine.takeover->on_replica(stream.id, 0, false, 1h, loop.now());
+      machine.takeover->on_replica(stream.id, {.unused = 1h}, loop.now());
   }
   void follow(NodeId id) {
     Machine& machine = machines[id];
@@ -164,9 +164,12 @@ class Crews {
   size_t takeovers = 0;
   size_t hand_overs = 0;
   size_t spares_used = 0;
+  size_t streams_named = 0;  ///< In beats.
 
  private:
   void send(NodeId from, NodeId to, const TakeoverMail& mail) {
+    if (const Beat* const beat = std::get_if<Beat>(&mail))
+      streams_named += (beat->claims ? beat->claims->size() : 0) + beat->hold_ups.size() + beat->votes.size();
     if (!std::holds_alternative<Beat>(mail) && std::bernoulli_distribution(loss)(dice)) return;
     loop.post_after(1ms, [this, from, to, mail] {
       if (reaches(from, to)) machines[to].takeover->on_mail(from, mail, loop.now());
@@ -265,6 +268,32 @@ TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime)
   EXPECT_GT(work_on(2), 1 - Policy::kSlack);
   EXPECT_EQ(takeovers, 0);
   EXPECT_EQ(moves_in(30s), 0);
+}
+
+TEST_F(FiveMachines, GiveItNothingUntilItsNodeIsWarm) {
+  kill(2);
+  run_for(1s);
+  start(2);
+  for (const bool is_cold : {true, false}) {
+    for (const StreamRecord& stream : streams | std::views::take(10))
+      machines[2].takeover->on_replica(stream.id, {.is_cold = is_cold}, loop.now());
+    run_for(10s);
+    EXPECT_EQ(streams_on(2) == 0, is_cold);
+  }
+}
+
+TEST_F(FiveMachines, GiveHalfTheWorkToThoseThatAreHalfAsFast) {
+  for (Machine& machine : machines)
+    machine.takeover->on_node(false, (machine.id < 2 ? 5e6 : 1e7) * (1 + 0.03 * machine.id));
+  run_for(40s);
+  for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id) / (id < 2 ? 0.625 : 1.25), 1, 0.25);
+  EXPECT_EQ(moves_in(60s), 0);
+}
+
+TEST_F(FiveMachines, NameNoStreamInTheirBeatsWhileAllIsWell) {
+  streams_named = 0;
+  run_for(5s);
+  EXPECT_EQ(streams_named, 0);
 }
 
 TEST_F(FiveMachines, GiveOneThatKeepsDyingEverFewerChances) {
@@ -384,8 +413,7 @@ TEST_F(FiveMachines, LeaveAStreamToAClientThatClaimsNothing) {
   owners.push_back(2);
   for (const NodeId id : {0, 1, 3, 4}) follow(id);
   for (int report = 0; report < 50; ++report) {
-    for (const NodeId id : {0, 1, 3, 4})
-      machines[id].takeover->on_replica(added.id, 0, false, {}, loop.now());
+    for (const NodeId id : {0, 1, 3, 4}) machines[id].takeover->on_replica(added.id, {}, loop.now());
     run_for(Policy::kClientsSpeakEvery);
   }
   EXPECT_EQ(owners.back(), 2);
@@ -395,7 +423,8 @@ TEST_F(FiveMachines, LeaveAStreamToAClientThatClaimsNothing) {
 
 TEST_F(FiveMachines, LeaveAStreamThatIsDone) {
   const NodeId owner = owners[0];
-  for (Machine& machine : machines) machine.takeover->on_replica(streams[0].id, 0, true, {}, loop.now());
+  for (Machine& machine : machines)
+    machine.takeover->on_replica(streams[0].id, {.is_done = true}, loop.now());
   machines[owner].held.erase(0);
   run_for(5s);
   EXPECT_EQ(takeovers, 0);
@@ -403,7 +432,7 @@ TEST_F(FiveMachines, LeaveAStreamThatIsDone) {
 
 TEST_F(FiveMachines, FinishAStreamAgainWhoseLastCursorIsLost) {
   const NodeId owner = owners[0];
-  machines[owner].takeover->on_replica(streams[0].id, 0, true, {}, loop.now());
+  machines[owner].takeover->on_replica(streams[0].id, {.is_done = true}, loop.now());
   machines[owner].held.erase(0);
   kill(owner);
   run_for(1s);

@@ -41,7 +41,8 @@ struct Vitals {
   std::optional<int64_t> echo_us;
   double record = 0;    ///< Its highest `Lateness::worst`, which fades.
   double capacity = 1;  ///< Machines get work in proportion to this.
-  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity)
+  double speed = 0;     ///< See `NodeNews`.
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };
@@ -49,17 +50,26 @@ struct Vitals {
 /// The sender has the stream, or is bidding for it.
 struct Claim {
   StreamId stream = 0;
-  NodeId heir = 0;          ///< Who should take it if the sender fails.
-  uint32_t stalled_ms = 0;  ///< For how long it has been held up, if the sender can blame nobody else.
-  SG_FIELDS(stream, heir, stalled_ms)
+  NodeId heir = 0;  ///< Who should take it if the sender fails.
+  SG_FIELDS(stream, heir)
 };
 
-/// Each replaces the last. It names only streams of which the receiver is a replica, in order.
+/// A stream that the sender claims has been held up for so long, and it can blame nobody else.
+struct HoldUp {
+  StreamId stream = 0;
+  uint32_t ms = 0;
+  SG_FIELDS(stream, ms)
+};
+
+/// Each replaces the last. Its lists name only streams of which the receiver is a replica, in order.
 struct Beat {
   Vitals vitals;
-  std::vector<Claim> claims;
+  uint64_t claims_sum = 0;                   ///< The checksum of the sender's claims.
+  std::optional<std::vector<Claim>> claims;  ///< Left out once the receiver has said that it knows them.
+  uint64_t known_sum = 0;                    ///< Of the receiver's claims, as the sender knows them.
+  std::vector<HoldUp> hold_ups;
   std::vector<StreamId> votes;  ///< The streams in which the sender sees no progress.
-  SG_FIELDS(vitals, claims, votes)
+  SG_FIELDS(vitals, claims_sum, claims, known_sum, hold_ups, votes)
 };
 
 /// For the stream's heir, in case the sender fails.

@@ -28,6 +28,7 @@ struct TakeoverPolicy {
   static constexpr Duration kTurnOfALoader = Ms(30'000);
   static constexpr Duration kWhileOpening = Ms(2000);
   static constexpr Duration kNameHeirsEvery = Ms(500);
+  static constexpr Duration kRestPerHeir = Ms(1);
   /// A stream's heir is sent a baton this often, since all that follows it would be decoded again. With many
   /// streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
   static constexpr Duration kBatonEvery = Ms(200);
@@ -63,6 +64,8 @@ struct TakeoverPolicy {
   static constexpr double kKeepingUp = 0.25;
   /// For how long a machine must have had a majority to be fit.
   static constexpr Duration kProving = Ms(2000);
+  /// And no more than this share of its replicas may be cold.
+  static constexpr double kMostCold = 0.05;
   /// One that is shunned may only seem well, so its worst lateness fades this slowly.
   static constexpr Duration kRecordMemory = Ms(8000);
   /// And it must not have been late for this long, which doubles with each relapse.
@@ -76,13 +79,18 @@ struct TakeoverPolicy {
   /// ms.
   static constexpr double kMissing = 1.3;
   static constexpr Duration kVigourFalls = Ms(4000);
-  static constexpr Duration kVigourReturns = Ms(40'000);
+  static constexpr Duration kVigourReturns = Ms(30'000);
   static constexpr double kLeastVigour = 0.2;
+  /// A node's speed is a mean over this time. It changes its share of the work once it is off by this factor.
+  static constexpr Duration kSpeedMemory = Ms(8000);
+  static constexpr double kSpeedStep = 1.3;
 
   // Hand-overs.
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
   static constexpr double kSlack = 0.15;
+  /// A stream with less than this part of its machine's work is small.
+  static constexpr double kSmallShare = 0.01;
   /// To even out the work, a generator offers one stream this often, and takes one twice as often.
   static constexpr Duration kOfferEvery = Ms(200);
   /// It leaves a stream alone for this long after the clocks' start, or its last move.
