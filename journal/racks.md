@@ -66,7 +66,6 @@ and fetched from consecutive ids, with 2 s for each. An upload now asks first wh
 `submit` still spends 2 s on the silent nodes' status, and a second on each of two surveys.
 
 Stories have racks, are given others amid faults, and lose one or two for good. The simulator finds a planted placement that ignores racks at seed 5. The catalog's own simulator passed 700 seeds, three in seven with racks.
-[Placing by expected work](../experiments/placement-by-work/README.md) is an experiment so far.
 
 ## Left open
 

@@ -12,7 +12,7 @@ size_t count_in(const Map& counts, const typename Map::key_type& key) {
 }
 
 template <class Map>
-void count(Map& counts, const typename Map::key_type& key, int by) {
+void count(Map& counts, const typename Map::key_type& key, int64_t by) {
   size_t& total = counts[key];
   total += by;
   if (total == 0) counts.erase(key);
@@ -68,10 +68,13 @@ Catalog without_streams(const Catalog& catalog) {
 void StreamCounts::change(const StreamRecord& stream, int by) {
   count(of_user_, stream.user, by);
   if (stream.job_run != 0) of_jobs_ += by;
-  for (const NodeId node : stream.moving_to.empty() ? stream.replicas : stream.moving_to)
+  for (const NodeId node : stream.moving_to.empty() ? stream.replicas : stream.moving_to) {
     count(held_, node, by);
+    count(held_work_, node, by * int64_t{stream.expected_microcores});
+  }
   if (stream.replicas.empty()) return;
   count(decoded_, stream.replicas.front(), by);
+  count(work_, stream.replicas.front(), by * int64_t{stream.expected_microcores});
   count(decoded_of_model_, {stream.replicas.front(), stream.model_id}, by);
 }
 
@@ -81,6 +84,8 @@ size_t StreamCounts::decoded_by(NodeId node) const { return count_in(decoded_, n
 size_t StreamCounts::decoded_by(NodeId node, const std::string& model_id) const {
   return count_in(decoded_of_model_, {node, model_id});
 }
+uint64_t StreamCounts::work_held_by(NodeId node) const { return count_in(held_work_, node); }
+uint64_t StreamCounts::work_of(NodeId node) const { return count_in(work_, node); }
 
 IndexedCatalog::IndexedCatalog(Catalog catalog) : catalog_(std::move(catalog)) {
   for (const auto& [id, stream] : catalog_.streams) index(stream);

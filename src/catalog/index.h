@@ -71,6 +71,10 @@ class StreamCounts {
   size_t held_by(NodeId node) const;
   size_t decoded_by(NodeId node) const;
   size_t decoded_by(NodeId node, const std::string& model_id) const;
+  /// The `expected_microcores` of the streams whose first replica it is.
+  uint64_t work_of(NodeId node) const;
+  /// And of all that it holds.
+  uint64_t work_held_by(NodeId node) const;
 
  private:
   void change(const StreamRecord& stream, int by);
@@ -80,6 +84,8 @@ class StreamCounts {
   std::map<std::string, size_t> of_user_;
   std::map<NodeId, size_t> held_;
   std::map<NodeId, size_t> decoded_;
+  std::map<NodeId, size_t> work_;
+  std::map<NodeId, size_t> held_work_;
   std::map<std::pair<NodeId, std::string>, size_t> decoded_of_model_;
 };
 

@@ -22,7 +22,8 @@ void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, 
   moving.moving_to = swapped(stream->replicas, wanted.leaving, chosen);
   if (!wanted.is_dead) {
     const Topology topology(catalog.members);
-    if (topology.of(moving.moving_to) >= topology.of(stream->replicas)) return;
+    const auto order = topology.of(moving.moving_to) <=> topology.of(stream->replicas);
+    if (wanted.sheds ? order > 0 : order >= 0) return;
   }
   require_news({chosen}, context);
   if (!context.silent.contains(chosen)) edit.put(moving);

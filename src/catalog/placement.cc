@@ -32,15 +32,15 @@ class Placer {
 
   /// Nothing if no member takes streams.
   std::optional<NodeId> decoder() const {
-    const std::optional<size_t> chosen = cell_for_client();
+    const std::optional<size_t> chosen = has_work() ? cell_with_least_work() : cell_for_client();
     std::vector<NodeId> nodes;
     for (size_t cell = 0; cell < cells_.count(); cell++) {
       if (cell == chosen.value_or(cell)) nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
     }
-    // Models differ in cost a hundredfold, so each is spread by itself.
+    // Where its work is unknown, each model is spread by itself, since they differ in cost a hundredfold.
     sort_by(nodes, [&](NodeId id) {
       return std::tuple(
-          silent_.contains(id),
+          silent_.contains(id), has_work() ? work_of(id) : 0,
           existing_.decoded_by(id, stream_.model_id) + created_.decoded_by(id, stream_.model_id),
           existing_.decoded_by(id) + created_.decoded_by(id), lot(id));
     });
@@ -72,6 +72,26 @@ class Placer {
   /// Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
   uint64_t lot(NodeId id) const { return checksum(bytes_of(stream_.name), id); }
   size_t held(NodeId id) const { return existing_.held_by(id) + created_.held_by(id); }
+
+  bool has_work() const { return stream_.expected_microcores != 0; }
+  uint64_t work_of(NodeId id) const { return existing_.work_of(id) + created_.work_of(id); }
+
+  /// A cell's nodes share its decoding, so those that answer also have the work of those that don't.
+  std::optional<size_t> cell_with_least_work() const {
+    std::optional<std::pair<double, size_t>> best;
+    for (size_t cell = 0; cell < cells_.count(); cell++) {
+      double work = stream_.expected_microcores;
+      size_t fit = 0;
+      for (const NodeId id : cells_[cell]) {
+        work += double(work_of(id));
+        fit += silent_.contains(id) ? 0 : 1;
+      }
+      if (2 * fit <= cells_[cell].size()) continue;
+      const std::pair choice(work / double(fit), cell);
+      best = std::min(best.value_or(choice), choice);
+    }
+    return best ? std::optional(best->second) : std::nullopt;
+  }
 
   /// The mean over its nodes that answer.
   double streams_in(size_t cell) const {

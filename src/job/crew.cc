@@ -81,7 +81,8 @@ void Crew::measure(const Sample& sample, Time now) {
       lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
   add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall, Policy::kPrompt) : 0);
-  record_ = std::max(lateness_.worst(), record_ * fading(sample.gap, Policy::kRecordMemory));
+  record_ = std::max(lateness_.worst(),
+                     record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
   vigour_ =
       std::min(vigour_ / fading(sample.gap, Policy::kVigourReturns +
                                                 (all_are_needed(now) ? 4 * all_needed_for_ : Duration())),
@@ -100,24 +101,29 @@ void Crew::measure(const Sample& sample, Time now) {
   SG_CHECK(health_ != Health::kFit || now >= majority_since_ + Policy::kProving);
 }
 
-std::optional<Lateness> Crew::usual_lateness(Time now) const {
+std::optional<Lateness> Crew::usual_lateness(Time now, Rank rank) const {
   std::vector<Lateness> all{lateness_};
-  std::vector<Lateness> working(health_ != Health::kShunned ? 1 : 0, lateness_);
+  bool any_is_shunned = health_ == Health::kShunned;
+  std::vector<Lateness> working(any_is_shunned ? 0 : 1, lateness_);
   for (const auto& [node, peer] : peers_) {
     const Vitals* const vitals = present(node, now);
     if (vitals == nullptr) continue;
     all.push_back(vitals->lateness);
+    any_is_shunned |= vitals->health == Health::kShunned;
     if (vitals->health != Health::kShunned && vitals->work > 0) working.push_back(vitals->lateness);
   }
   if (2 * all.size() <= peers_.size() + 1) return std::nullopt;
-  const auto median = [](std::vector<Lateness>& some, double Lateness::*part) {
-    std::ranges::nth_element(some, some.begin() + std::ssize(some) / 2, {}, part);
-    return some[some.size() / 2].*part;
+  const auto median = [&](std::vector<Lateness>& some, double Lateness::*part) {
+    const auto middle =
+        some.begin() + std::ssize(some) / 2 - (rank == Rank::kBetter && some.size() >= 4 ? 1 : 0);
+    std::ranges::nth_element(some, middle, {}, part);
+    return (*middle).*part;
   };
   const double machine = median(all, &Lateness::machine);
   const double disk = median(all, &Lateness::disk);
   // Where few have streams, the other two tell what theirs would be at the least.
-  const double streams = median(working.size() >= 3 ? working : all, &Lateness::streams);
+  const double streams =
+      median(working.size() >= (any_is_shunned ? 2 : 3) ? working : all, &Lateness::streams);
   return Lateness{machine, std::max({streams, machine, disk}), disk};
 }
 
@@ -135,11 +141,8 @@ void Crew::compare_speeds(const Sample& sample, Time now) {
   const bool tells = sample.speed > 0;
   speed_ = std::lerp(tells ? sample.speed : usual, speed_ > 0 ? speed_ : usual,
                      fading(sample.gap, tells ? Policy::kSpeedMemory : Policy::kVigourReturns));
-  const auto is_near = [&](double factor) {
-    return std::abs(std::log(speed_ / usual / factor)) < std::log(Policy::kSpeedStep);
-  };
-  if (!is_near(relative_speed_) || std::abs(speed_ / usual - 1) < 0.1)
-    relative_speed_ = is_near(1) ? 1 : speed_ / usual;
+  const double tolerance = std::log(Policy::kSpeedStep) / (relative_speed_ == 1 ? 1 : 2);
+  relative_speed_ = std::abs(std::log(speed_ / usual)) < tolerance ? 1 : speed_ / usual;
 }
 
 Crew::Census Crew::take_census(Time now) const {
@@ -148,6 +151,7 @@ Crew::Census Crew::take_census(Time now) const {
     const Vitals* const vitals = present(node, now);
     if (vitals == nullptr) continue;
     ++census.spare;
+    census.stalling += vitals->lateness.machine > Policy::kCalm.plus ? 1 : 0;
     const int before = node < self_ ? 1 : 0;
     if (vitals->health == Health::kFit) {
       ++census.fit;
@@ -165,7 +169,13 @@ Crew::Census Crew::take_census(Time now) const {
 
 void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time now) {
   const bool has_room = others_have_room(usual, census, now);
-  const bool is_late = passes(lateness_, Policy::kLate, usual);
+  // Three of five may stall at once. A commit then waits for the quickest of them, and their own streams for
+  // each.
+  const bool is_among_most = census.spare >= 2 && census.stalling >= census.spare &&
+                             lateness_.machine > Policy::kCalm.plus &&
+                             lateness_.worst() > Policy::kKeepingUp &&
+                             passes(lateness_, Policy::kLate, *usual_lateness(now, Rank::kBetter));
+  const bool is_late = is_among_most || passes(lateness_, Policy::kLate, usual);
   (is_late ? late_until_ : late_since_) = now;
   if (health_ != Health::kShunned || is_freed(usual, census, now)) {
     if (health_ == Health::kShunned) freed_at_ = now;
@@ -174,10 +184,11 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
               : is_proven                           ? Health::kFit
                                                     : Health::kProving;
   }
-  // After two beats it has heard of any other that wants the same place. Without a fit majority, every commit
-  // waits for a late machine anyway.
-  const bool has_place = now >= late_since_ + 2 * Policy::kBeat && 2 * census.fit > std::ssize(peers_) + 1 &&
-                         census.shunned + census.late_before < census.spare;
+  // After two beats it has heard of any other that wants the same place.
+  const int extra = is_among_most ? 1 : 0;
+  const bool has_place = now >= late_since_ + 2 * Policy::kBeat &&
+                         2 * (census.fit + extra) > std::ssize(peers_) + 1 &&
+                         census.shunned + census.late_before < census.spare + extra;
   if (health_ == Health::kLate && has_place && has_room) {
     health_ = Health::kShunned;
     probation_ = next_probation(probation_, probation_ + (now - freed_at_));
@@ -201,7 +212,12 @@ bool Crew::others_have_room(const Lateness& usual, const Census& census, Time no
 
 bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const {
   const double worse = Policy::kLate.at(record_);
-  const bool is_needed = usual.streams > worse || census.shunned_before >= census.spare;
+  // One more than can be spared stays out only while it is seen to stall.
+  const bool is_extra =
+      census.spare >= 2 ? census.shunned_before > census.spare ||
+                              (census.shunned >= census.spare && lateness_.machine < Policy::kCalm.plus / 2)
+                        : census.shunned_before >= census.spare;
+  const bool is_needed = usual.streams > worse || is_extra;
   const bool gives_way =
       census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
   const bool has_served =
@@ -237,8 +253,9 @@ const Vitals* Crew::present(NodeId peer, Time now) const {
 
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {
   const Vitals* const vitals = present(peer, now);
+  const bool wants_help = health_ == Health::kShunned || lateness_.streams > Policy::kKeepingUp;
   return vitals != nullptr && vitals->health == Health::kFit && vitals->is_ready(run) &&
-         now >= peers_.at(peer).back_at + peers_.at(peer).probation / Policy::kShortenedBy;
+         now >= peers_.at(peer).back_at + peers_.at(peer).probation / (wants_help ? Policy::kShortenedBy : 1);
 }
 
 bool Crew::has_majority_of(const std::vector<NodeId>& nodes, Time now) const {

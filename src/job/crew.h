@@ -12,7 +12,7 @@ namespace seamgrid {
 /// The generators with which one shares streams, and how fit its own machine is beside theirs.
 ///
 /// Lateness counts only against the median machine's, so when all are slow none is late. The latest are
-/// shunned, as long as a fit majority is left whose streams then do better.
+/// shunned, as long as enough fit ones are left, whose streams then do better.
 class Crew {
  public:
   Crew(NodeId self, Time now) : self_(self), majority_since_(now) {}
@@ -62,14 +62,17 @@ class Crew {
     Time back_at;
   };
 
+  enum class Rank : uint8_t { kMedian, kBetter /* by one place */ };
+
   /// To the nearer half of the peers.
   Duration link_delay(Time now) const;
   /// Of the machines that are present. Nothing unless those are a majority.
-  std::optional<Lateness> usual_lateness(Time now) const;
+  std::optional<Lateness> usual_lateness(Time now, Rank rank = Rank::kMedian) const;
   /// Of the peers that are present.
   struct Census {
     int spare = 0;  ///< With this machine, beyond a majority.
     int fit = 0;
+    int stalling = 0;
     int shunned = 0;
     int shunned_before = 0;  ///< With lower ids, like the next.
     int late_before = 0;

@@ -132,10 +132,15 @@ void HandOvers::make_offers(Time now) {
         stream->spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(stream->record.id))
       candidates.push_back(stream);
   }
-  // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns.
-  // Small ones go last, by size, or ten thousand would take all night.
+  // A move may cost a stream some lag, as may a machine that fails its trial. Streams with large windows can
+  // afford that least, so they go last, and gather on the steadiest machines. The others take turns, but
+  // small ones go by size, or ten thousand would take all night.
+  uint64_t window_bytes = 0;
+  for (const KnownStream* const stream : candidates) window_bytes += stream->record.reserved_bytes;
   std::ranges::sort(candidates, {}, [&](const KnownStream* stream) {
-    return std::tuple(-std::min(stream->work, Policy::kSmallShare * own), stream->moved_at,
+    const bool has_large_windows = stream->record.reserved_bytes * candidates.size() > window_bytes;
+    return std::tuple(has_large_windows != must_go(*stream),
+                      -std::min(stream->work, Policy::kSmallShare * own), stream->moved_at,
                       stream->record.id);
   });
   std::map<NodeId, double> offered;

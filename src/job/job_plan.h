@@ -36,8 +36,9 @@ struct JobPlan {
     std::string decoder;
     std::string experiment;
     std::string replaces;
+    uint32_t stream_microcores = 0;  ///< See `StreamRecord::expected_microcores`.
     SG_FIELDS(entry, device, shot_length, unlogged, shot_work, strong_id, metadata, decoder, experiment,
-              replaces)
+              replaces, stream_microcores)
   };
   /// `JobRun::devices` holds each one's `stored_form`, in this order.
   struct StoredDevice {

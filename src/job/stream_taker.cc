@@ -53,11 +53,11 @@ void StreamTaker::follow(std::shared_ptr<const JobCatalog> catalog, std::map<Run
 
 void StreamTaker::on_news(const NodeNews& news) {
   const Time now = loop_.now();
-  takeover_.on_node(news.is_stalled, 0);
+  takeover_.on_node(news.is_stalled, news.speed);
   for (const StreamNews& stream : news.streams) {
     tell(stream.id,
          replicas_[stream.id] = {stream.run, stream.committed, stream.cursor.done,
-                                 news.made_at() - TakeoverPolicy::Ms(stream.unused_ms)},
+                                 news.made_at() - TakeoverPolicy::Ms(stream.unused_ms), stream.is_cold},
          now);
   }
 }

@@ -51,9 +51,9 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
   for (auto& [id, stream] : streams_.all) {
     FollowedRun& run = runs_.at(stream.record.job_run);
     const uint32_t index = stream.record.job_stream;
-    if (std::exchange(stream.share, run.share) != run.share) {
-      stream.work = run.share != nullptr ? run.share->expected_work(index) : 0;
-    }
+    stream.share = run.share;
+    const uint32_t microcores = stream.record.expected_microcores;
+    stream.work = microcores != 0 ? microcores / 1e6 : Policy::kUnknownWork;
     if (stream.spell) streams_.held.push_back(&stream);
     if (std::exchange(stream.has_started, run.has_started) != run.has_started) stream.moved_at = now;
     peers.insert(stream.record.replicas.begin(), stream.record.replicas.end());

@@ -83,6 +83,7 @@ class Crews {
           streams.emplace_back(StreamRecord{.id = 100 + index, .job_run = kRun, .job_stream = index});
       for (NodeId place = 0; place < count; ++place) record.replicas.push_back((index + place) % count);
       works.push_back(std::pow(100, std::uniform_real_distribution()(dice)));
+      record.expected_microcores = uint32_t(1e6 * works.back());
     }
     for (NodeId id = 0; id < count; ++id) machines.emplace_back(*this, id);
     for (NodeId id = 0; id < count; ++id) start(id);
@@ -263,7 +264,7 @@ TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime)
   run_for(5s);
   start(2);
   takeovers = 0;
-  EXPECT_EQ(moves_in(Policy::kProving), 0);
+  EXPECT_EQ(moves_in(Policy::kProbation.first), 0);
   for (int half_second = 0; half_second < 20; ++half_second) EXPECT_LE(moves_in(500ms), 6);
   EXPECT_GT(work_on(2), 1 - Policy::kSlack);
   EXPECT_EQ(takeovers, 0);
@@ -301,7 +302,7 @@ TEST_F(FiveMachines, GiveOneThatKeepsDyingEverFewerChances) {
   for (int death = 0; death < 10; ++death) {
     kill(2);
     start(2);
-    run_for(6s);
+    run_for(3 * Policy::kProbation.first);
     chances += streams_on(2) != 0 ? 1 : 0;
   }
   EXPECT_EQ(chances, 2);

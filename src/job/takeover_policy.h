@@ -66,12 +66,11 @@ struct TakeoverPolicy {
   static constexpr Duration kProving = Ms(2000);
   /// And no more than this share of its replicas may be cold.
   static constexpr double kMostCold = 0.05;
-  /// One that is shunned may only seem well, so its worst lateness fades this slowly.
-  static constexpr Duration kRecordMemory = Ms(8000);
-  /// And it must not have been late for this long, which doubles with each relapse.
+  /// One that is shunned may only seem well. So its worst lateness fades this slowly, and it must not have
+  /// been late for as long. That doubles with each relapse, and holds for a generator that has ended too.
   static constexpr Backoff kProbation{Ms(8000), Ms(256'000)};
   static constexpr Duration kRelapseWithin = Ms(30'000);
-  /// For a generator that has ended.
+  /// For the latter, while its help is wanted. A machine that has just started stalls for some ten seconds.
   static constexpr int kShortenedBy = 4;
   /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
   static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
@@ -104,8 +103,8 @@ struct TakeoverPolicy {
   static constexpr Duration kLongestDrain = Ms(100);
   /// Its successor goes back to the saved cursor after this.
   static constexpr Duration kAwaitBaton = Ms(250);
-
-  // Expected work, as a generator's CPU time. Only the ratios matter.
+  /// In cores. A stream without a clock takes what is left.
+  static constexpr double kUnknownWork = 0.1;
 
   static constexpr double kSecondsPerDefect = 18e-9;
   static constexpr double kSecondsPerBatch = 50e-6;
@@ -115,7 +114,7 @@ struct TakeoverPolicy {
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
-  static_assert(kLatenessMemory < kRecordMemory && kKeepingUp < kOverloaded);
+  static_assert(kLatenessMemory < kProbation.first && kKeepingUp < kOverloaded);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };

@@ -49,6 +49,7 @@ void JobFeed::take_changes() {
     StreamNews& news = replica.news;
     std::tie(news.run, news.index, news.id, news.committed, replica.used_at) = std::tie(
         held->record.job_run, held->record.job_stream, id, held->view.committed.round, held->last_used);
+    news.is_cold = held->view.catching_up || held->model_bytes == 0;
     const roundlog::SavedCursor cursor = sources_.cursor(id);
     news.round = cursor.progress.position.round;
     // Blobs never change, so one that is still held has the same bytes.
@@ -73,7 +74,8 @@ void JobFeed::make_due(Replica& replica) {
 NodeNews JobFeed::next_news(Time now) {
   NodeNews news{.made_at_ns = now.time_since_epoch().count(),
                 .revision = sources_.revision(),
-                .is_stalled = sources_.is_stalled()};
+                .is_stalled = sources_.is_stalled(),
+                .speed = sources_.speed()};
   if (ticks_told_++ % Policy::kTicksPerLoad == 0) news.load = sources_.load();
   const auto tell = [&](Replica& replica, bool with_tally) {
     StreamNews& told = news.streams.emplace_back(replica.news);

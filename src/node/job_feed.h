@@ -27,6 +27,7 @@ class JobFeed {
     std::function<NodeLoad()> load;
     std::function<uint64_t()> revision;
     std::function<bool()> is_stalled;
+    std::function<double()> speed;
   };
 
   JobFeed(Loop& loop, NodeId self, HeldStreams& streams, JobService& host, Sources sources);

@@ -24,11 +24,15 @@ class LoadGauge {
     load_.stalled = stalled;
     if (!stalled || !stalled_since_) stalled_since_ = now;
   }
+  /// As in `NodeNews`.
+  double speed() const { return load_.busy >= kLeastTellingLoad ? load_.work_per_s / load_.busy : 0; }
   /// For longer than a busy disk would be.
   bool is_disk_stuck() const { return load_.stalled && sampled_ - *stalled_since_ > std::chrono::seconds(3); }
   void set_unfit(bool is_unfit) { load_.is_unfit = is_unfit; }
 
  private:
+  static constexpr double kLeastTellingLoad = 0.1;
+
   wire::Load load_;
   uint64_t fresh_work_ = 0;
   Time sampled_;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <random>
 
 #include "base/setting.testing.h"
 #include "catalog/placement.h"
@@ -40,10 +41,11 @@ struct RackLoad : testing::Test {
     for (Replacer& replacer : replacers) replacer.follow(*catalog, changed);
   }
 
-  void open_all() {
+  void open_all(const std::vector<uint32_t>& work = {}) {
     const CatalogKeys keys(file);
     for (StreamId id = 1; id <= kStreams; id++) {
       StreamRecord stream{.id = id, .name = std::to_string(id), .model_id = std::to_string(id % 30)};
+      if (!work.empty()) stream.expected_microcores = work[id - 1];
       stream.replicas = choose_replicas(stream, {file, lost}, CatalogEdit(keys, catalog, 1, 0));
       write({stream});
     }
@@ -140,6 +142,29 @@ TEST_F(RackLoad, IsEvenOnceAClusterHasBeenGivenRacks) {
   settle();
   EXPECT_LT(unevenness(), 1.02);
   EXPECT_EQ(moves, 4 * kStreams);
+}
+
+/// Rates that differ ten thousand times, as in the second target: a few streams take a third of all the work.
+TEST_F(RackLoad, WorkIsEvenHoweverStreamsDiffer) {
+  deal_to(8);
+  std::mt19937 dice(0);
+  std::vector<uint32_t> work;
+  for (size_t i = 0; i < kStreams; i++)
+    work.push_back(i < 55 ? 1'000'000 + dice() % 1'000'000 : 5000 + (100 << dice() % 10));
+  std::ranges::sort(work, std::greater());
+  lose_rack(3);
+  open_all(work);
+  const Cells cells(*catalog, 5);
+  std::vector<double> per_machine(cells.count());
+  for (const auto& [id, stream] : catalog->streams) {
+    const size_t cell = cells.index_of(stream.replicas.front());
+    per_machine[cell] += work[id - 1] / double(std::ranges::count_if(
+                                            cells[cell], [&](NodeId node) { return !lost.contains(node); }));
+  }
+  const auto [least, most] = std::ranges::minmax(per_machine);
+  fmt::print("a cell's machines have {:.2f} to {:.2f} cores\n", least / 1e6, most / 1e6);
+  EXPECT_LT(most, 1.02 * least);
+  EXPECT_LT(unevenness(), 1.3);
 }
 
 }  // namespace

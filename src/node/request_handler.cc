@@ -36,7 +36,7 @@ struct RequestHandler {
   void operator()(wire::Open& open) const {
     StreamRecord& wanted = open.wanted;
     wanted.user = owner(wanted.user);
-    wanted.job_run = wanted.job_stream = 0;
+    wanted.job_run = wanted.job_stream = wanted.expected_microcores = 0;
     wanted.model_source = parts.self;
     if (open.near.size() > kMaxNodeId + 1) throw Error("an opening names more nodes than a cluster can have");
     check_name("stream name", wanted.name);

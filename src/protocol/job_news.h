@@ -13,7 +13,8 @@ namespace seamgrid {
 /// only if that hasn't been told before.
 struct StreamNews : StreamSighting {
   Round committed = 0;
-  SG_FIELDS(run, index, id, round, unused_ms, cursor, committed)
+  bool is_cold = false;  ///< The replica is catching up, or its model isn't loaded yet.
+  SG_FIELDS(run, index, id, round, unused_ms, cursor, committed, is_cold)
 };
 
 /// What a user's streams take of one node.
@@ -40,7 +41,8 @@ struct NodeNews {
   bool is_whole = false;         ///< Every replica has been told on this link.
   std::optional<NodeLoad> load;  ///< In the first, and then a few times a second.
   bool is_stalled = false;       ///< Its disk is, as it tells its clients.
-  SG_FIELDS(made_at_ns, revision, streams, is_whole, load, is_stalled)
+  double speed = 0;  ///< The work a second that would fill its units. 0 if they are too idle to tell.
+  SG_FIELDS(made_at_ns, revision, streams, is_whole, load, is_stalled, speed)
 
   Time made_at() const { return Time(Duration(made_at_ns)); }
 };

@@ -19,7 +19,7 @@ struct VirtualMachines : testing::Test {
     Duration worst_lag{};
   };
 
-  VirtualMachines() {
+  explicit VirtualMachines(NodeId nodes = 5, uint32_t units = 4) : nodes(nodes), units(units) {
     cluster.found();
     job.submit();
     cluster.await(10s, "the streams", [&] { return !job.streams().back().lags.empty(); });
@@ -49,11 +49,14 @@ struct VirtualMachines : testing::Test {
     return std::ranges::count(job.streams(), std::optional(node), &Stream::generator);
   }
 
+  const NodeId nodes;
+  const uint32_t units;
   const uint64_t seed = setting("SEAMGRID_FIRST_SEED", 0);
   Cluster cluster{seed,
-                  {.nodes = 5,
+                  {.nodes = nodes,
+                   .replicas = nodes > 5 ? 5U : 0U,
                    .network = {.least_delay = 1500us, .most_delay = 2ms},
-                   .units = {.count = 4, .per_defect = 0us, .per_round = 260us},
+                   .units = {.count = units, .per_defect = 0us, .per_round = 260us},
                    .log = {},
                    .tracing = setting("SEAMGRID_TRACE", 0) != 0}};
   Job job{cluster,
@@ -74,6 +77,16 @@ TEST_F(VirtualMachines, TwoThatStallAtOnceBothLoseTheirStreams) {
   EXPECT_EQ(takeovers, 0);
 }
 
+TEST_F(VirtualMachines, SoDoThree) {
+  std::vector<std::shared_ptr<void>> faults;
+  for (const NodeId node : {0, 1, 2}) faults.push_back(stutter(cluster, node, 60ms, 170ms + 23ms * node));
+  cluster.world.run_for(3s);
+  EXPECT_EQ(streams_on(3) + streams_on(4), kStreams);
+  hand_overs = 0;
+  EXPECT_LE(late_in(5s).mean_share, 0.02);
+  EXPECT_EQ(takeovers + hand_overs, 0);
+}
+
 TEST_F(VirtualMachines, OneThatStallsDecodesNothingEither) {
   const auto fault = stutter(cluster, 1, 90ms, 1300ms);
   cluster.world.run_for(3s);
@@ -86,6 +99,18 @@ TEST_F(VirtualMachines, APowerLossDelaysOnlyTheStreamsThatItGenerated) {
   const Late late = late_in(2s, 100ms);
   EXPECT_EQ(late.streams, own);
   EXPECT_LE(late.worst_lag, 600ms);
+}
+
+struct TwoCells : VirtualMachines {
+  TwoCells() : VirtualMachines(10, 1) {}
+};
+
+TEST_F(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
+  for (const NodeId node : {3, 4}) cluster.server(node).lose_power();
+  cluster.world.run_for(2s);
+  ASSERT_EQ(streams_on(0) + streams_on(1) + streams_on(2), kStreams / 2);
+  late_in(14s);
+  for (const NodeId node : cluster.nodes()) EXPECT_LE(streams_on(node), 4) << node;
 }
 
 TEST_F(VirtualMachines, OnBusyHostsHaveFewRoundsLate) {

@@ -18,7 +18,8 @@ Blob stored_plan(const JobOptions& options) {
                 .stop_rules = {.max_shots = options.clocked_shots}},
       .shot_length = shots.length(),
       .metadata = R"({"rounds": null})",
-      .decoder = "simulated"};
+      .decoder = "simulated",
+      .stream_microcores = 100'000};
   const JobPlan::Entry unlogged{.entry = {.stop_rules = options.unlogged},
                                 .shot_length = shots.length(),
                                 .unlogged = true,
