@@ -113,3 +113,7 @@ The same faults, on quicker hosts. One run each.
 - The hosts' share decides more than the build does.
 - The worst streams have d = 45 or 51 and windows of over a second. They have about 220 corrections in 300 s, so the third late one fails them.
 - With three machines stalling, streams circled among those three.
+
+## With shorter paths for long windows
+
+Question: do long windows still miss, now that they are sent in parts, cut wider and retried sooner? Only these hosts stall single cores.
