@@ -314,7 +314,8 @@ bool SegmentSteps::finish(const KernelModel& model, const Segment& segment, Roun
   const RoundsView kept = RoundsView(out.rounds).slice(earlier, end - core);
   SG_CHECK(state_->check.cancels(model, length, core, before, defects.slice(core - first, end - core), kept));
   kernel().clock().turn_to(Step::kJunction);
-  if (length != kEndless && end >= length) {
+  // Only the next segment's junction needs what is carried.
+  if (end < segment.end || (length != kEndless && end >= length)) {
     out.carried.emplace();
   } else {
     out.carried = carried_edges(graph.kind(end - 1, length), core == end ? before : kept[end - core - 1]);

@@ -286,6 +286,31 @@ TEST_F(GridTest, ManyDenseCutsGiveTheKernelsEdges) {
   }
 }
 
+TEST_F(GridTest, ThickSlicesGiveTheReferencesEdges) {
+  const auto check_long_window = [&](Round rounds, uint32_t slices) {
+    const Round length = model_->model().source_length() + rounds;
+    const RoundLists shot = sample_shot(*noisy_, length, random_).defects;
+    const Slab slab{length, draw(0, 3), length - draw(0, 3)};
+    const RoundsView defects = RoundsView(shot).slice(slab.begin, slab.rounds());
+    if (is_stuck(Rule::kAccurate, slab, defects)) return;
+    const GridWindow window{{{1, 1, slices}, GridProtocol::kChain, slab, Rule::kAccurate}, &*model_};
+    EXPECT_TRUE(simulate_window(window, defects, delays_).edges ==
+                reference_slab(model_->model(), Rule::kAccurate, slab, defects))
+        << "window " << seen_.windows;
+    seen_.windows++;
+  };
+  // Each slice starts with nearly as many owners as short labels can name, and some pass that as they grow.
+  use_model(surface_code_dem({.distance = 15, .rounds = 20, .p_bulk = 0.008, .p_seam = 0.15}));
+  const RoundLists probe = sample_shot(*noisy_, 1000, random_).defects;
+  ASSERT_FALSE(is_stuck(Rule::kAccurate, {1000, 0, 1000}, probe));
+  check_long_window(4 * 1000 * 4060 / kernel_.state().owners.size - 20, 4);
+  for (int i = 0; i < 8; i++) {
+    use_model(dense_rounds_dem(random_));
+    check_long_window(720, draw(2, 3));
+  }
+  EXPECT_GT(seen_.windows, 4);
+}
+
 TEST_F(GridTest, ClustersOnACutSeamSpanTwentyUnits) {
   use_model(surface_code_dem({.distance = 12, .rounds = 24, .p_bulk = 0.008, .p_seam = 0.3}));
   const BoxLayout layout(model_->model(), {4, 4, 6}, Cuts::kEven);
