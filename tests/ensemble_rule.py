@@ -148,9 +148,9 @@ class Ensemble:
         return self.result
 
     def find_regions(self, spans: dict[int, int], distance: int) -> None:
-        n, round_of = 3 * distance // 2, self.model.round_of
+        n, round_of = 3 * max(distance, 15) // 2, self.model.round_of
         gaps = {round_of[d]: spans[d] for d in sorted(spans, key=spans.__getitem__, reverse=True)}
-        while gaps and min(gaps.values()) <= 18 + n:
+        while gaps and min(gaps.values()) <= 12 + n:
             gap, middle = min((gap, r) for r, gap in gaps.items())
             most, begin, end = gap + 25 + 3 * n // 2, middle, middle
             while gaps.get(begin - 1, math.inf) <= most:
@@ -183,7 +183,7 @@ class Ensemble:
         near = region.union(*(partner for edge in at_region for partner in self.partners(edge))) - {BOUNDARY}
         edges = self.inner_edges(slab)
         freed = {edge for edge in self.result & edges if near.intersection(edge)}
-        bests, trials = Bests(self), 4 * max(n // 2, 1)
+        bests, trials = Bests(self), n // 2 * 4
         for number in range(trials):
             bests.add(self.result ^ freed ^ self.trial(number, slab, edges, rule.toggled(set(), freed)))
             if number % 4 == 3 and bests.take_stock() > 32 * n - 32 * n * number // (2 * trials):
@@ -242,7 +242,7 @@ class Bests:
 
     def take_stock(self) -> float:
         if 1 not in self.edges:
-            return math.inf
+            return math.inf if sum(self.votes) == 8 else 0
         for k in (0, 1):
             self.splice(k, self.edges[1 - k])
         return abs(self.score(0) - self.score(1))

@@ -159,7 +159,7 @@ struct Ensemble::State {
       allow_interruption(Pause::kInLongGrowth);
       for (int i = 0; i < kTrialsInTurn; i++, done++) splicer.add_trial(begin, trials.next());
       const std::optional<Cost> lead = splicer.take_stock();
-      if (!lead || *lead > effort.sure_lead(done)) break;
+      if (lead ? *lead > effort.sure_lead(done) : done == kTrialsWithoutRival) break;
     }
     toggle_in_result(splicer.finish());
   }

@@ -185,7 +185,7 @@ std::shared_ptr<GraphCache> empty_graph_cache() { return std::make_shared<GraphC
 
 std::shared_ptr<const Graph> GraphCache::find(const KernelModel& model, const Slab& slab) {
   // A shot has a first, a usual and a last window, and more if the core is no multiple of the period.
-  constexpr size_t kMostGraphs = 16;
+  constexpr size_t kMostGraphs = 8;
   Key key(slab.rounds());
   for (size_t r = 0; r < key.size(); r++)
     key[r] = &model.kernel_tables().round(slab.begin + r, slab.shot_length);

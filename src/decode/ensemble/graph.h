@@ -32,8 +32,8 @@ constexpr uint16_t kToLaterRound = 2;
 struct RoundFacts {
   struct Partner {
     EdgeIndex edge;
-    int32_t round : 21;
-    int32_t cost : 11;  ///< Of both together, in the form of `pair_cost`'s sum. For a herald, its offer.
+    int32_t round;
+    int32_t cost;  ///< Of both together, in the form of `pair_cost`'s sum. For a herald, its offer.
   };
   struct Offer {
     uint32_t slot;  ///< From the round's `Lattice::first_slot`. It may wrap around.

@@ -74,9 +74,8 @@ Lattice::Lattice(const Model& model, const SlabKinds& kinds, InstructionSet inst
   std::ranges::replace_if(
       hops.slacks, [](Weight weight) { return weight != kNoEdge; }, 1);
   for (Observable& observable : observables) {
-    observable.distance = observable.has_loop
-                              ? Effort::kDistanceOfLoops
-                              : hops.least(*this, observable, Effort::kLongestDistance, instructions);
+    observable.distance =
+        observable.has_loop ? 0 : hops.least(*this, observable, Effort::kLongestDistance, instructions);
   }
 }
 

@@ -19,15 +19,14 @@ constexpr int kSpareRounds = 2;
 
 /// How hard the rule tries on an observable whose shortest logical path has `distance` edges.
 struct Effort {
+  static constexpr int kShortestDistance = 15;
   static constexpr int kLongestDistance = 51;
-  /// Stands for the distance where a cycle flips the observable without the boundary.
-  static constexpr int kDistanceOfLoops = 15;
-  explicit Effort(int distance) : size(std::min(distance, kLongestDistance) * 3 / 2) {}
+  explicit Effort(int distance) : size(std::clamp(distance, kShortestDistance, kLongestDistance) * 3 / 2) {}
 
   int size;
-  int gate = 18 + size;            ///< The widest gap that gets a region.
+  int gate = 12 + size;            ///< The widest gap that gets a region.
   int margin = 25 + 3 * size / 2;  ///< A region's vertices have at most this over its gap.
-  int trials = std::max(size / 2, 1) * 4;
+  int trials = size / 2 * 4;
 
   /// The lead in score that ends the trials, after `done` of them.
   int sure_lead(int done) const { return 32 * size - 32 * size * (done - 1) / (2 * trials); }
@@ -37,6 +36,8 @@ struct Effort {
 
 /// The rule takes stock after each so many.
 constexpr int kTrialsInTurn = 4;
+/// It stops after so many, if none has shown a way to the other class.
+constexpr int kTrialsWithoutRival = 8;
 constexpr int kFirstNudge = 7;
 constexpr int kLaterNudge = 5;
 /// In a trial each edge weighs this much less, and one that took an offer `kOfferBonus` less again.

@@ -44,8 +44,7 @@ class Refiner {
     };
     const bool loops = has_loop();
     const std::vector<int64_t> spans = loops ? std::vector<int64_t>(graph_.boundary() + 1) : spans_by(slack);
-    const Effort effort(loops ? Effort::kDistanceOfLoops
-                              : std::ranges::min(spans_by([](const Link&) { return 1; })));
+    const Effort effort(loops ? 0 : std::ranges::min(spans_by([](const Link&) { return 1; })));
 
     std::vector<int64_t> gaps(graph_.rounds(), kFar);
     for_each_observed(0, graph_.rounds(),
@@ -173,7 +172,7 @@ class Refiner {
       bests.add_trial(toggled(fixed, found));
       if (done % kTrialsInTurn != 0) continue;
       const std::optional<Cost> lead = bests.take_stock();
-      if (!lead || *lead > effort.sure_lead(done)) break;
+      if (lead ? *lead > effort.sure_lead(done) : done == kTrialsWithoutRival) break;
     }
     result = std::move(bests).winner();
   }
