@@ -4,7 +4,7 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from functools import reduce
+from functools import partial, reduce
 from itertools import accumulate, combinations, pairwise, permutations
 
 import numpy as np
@@ -77,11 +77,7 @@ def pieces_of(error: stim.DemInstruction) -> dict[Ends, frozenset[int]]:
 
 def layer_starts(dem: stim.DetectorErrorModel, edges: list[Ends]) -> tuple[list[int], int | None]:
     """Also the coordinate that is time, if any."""
-    total = dem.num_detectors
-
-    def reach(cut: int) -> int:
-        return max([cut, *(v + 1 for u, v in edges if u < cut)])
-
+    total, reach = dem.num_detectors, partial(reach_of, edges)
     coordinates, longest, by_axis = (
         dem.get_detector_coordinates(),
         max((v - u for u, v in edges), default=0),
@@ -98,14 +94,27 @@ def layer_starts(dem: stim.DetectorErrorModel, edges: list[Ends]) -> tuple[list[
     if by_axis:
         time = max(by_axis, key=lambda axis: len(by_axis[axis]))
         return by_axis[time], time
+    starts = starts_by_edges(edges, total)
+    joined = sorted({end for edge in edges if edge[1] != -1 for end in edge})
+    if joined and 16 < joined[0] <= 2**20:
+        place = {detector: at for at, detector in enumerate(joined)}
+        cuts = starts_by_edges([(place[u], place[v]) for u, v in edges if v != -1], len(joined))
+        starts = [0, *(joined[cut - 1] + 1 for cut in cuts[1:])]
+    return starts, None
 
-    starts = [0]
+
+def reach_of(edges: list[Ends], cut: int) -> int:
+    return max([cut, *(v + 1 for u, v in edges if u < cut)])
+
+
+def starts_by_edges(edges: list[Ends], total: int) -> list[int]:
+    starts, reach = [0], partial(reach_of, edges)
     while (first := max(reach(starts[-1]), starts[-1] + 1)) < total:
         cuts = range(first if starts[-1] else math.ceil(reach(1) / 3), max(reach(first), first + 1))
         shortest = {cut: min((v - u for u, v in edges if u < cut <= v), default=math.inf) for cut in cuts}
         half = max(shortest.values()) / 2
         starts.append(next(cut for cut in cuts if shortest[cut] == math.inf or shortest[cut] > half))
-    return starts, None
+    return starts
 
 
 def cost(p: float) -> int:

@@ -175,8 +175,9 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
     if (!existing) throw;
     const uint8_t refused_rule = wanted.rule;
     if (!options.rule) wanted.rule = existing->rule;
-    if (const Model* const former = model.former(); former != nullptr && former->id() == existing->model_id)
-      return open_as(state(), wanted, *former, timeout);
+    for (const Model* former = model.former(); former != nullptr; former = former->former()) {
+      if (former->id() == existing->model_id) return open_as(state(), wanted, *former, timeout);
+    }
     if (existing->rule_version < model.version()) {
       const auto stored = model_of_stream(*state(), *existing, timeout);
       if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))

@@ -87,7 +87,7 @@ Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, StillLoops st
 uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets, Edition edition) {
   uint32_t constant = 0;
   for (const auto& [observables, chance] : flat.undetectable) {
-    if (chance > (edition == Edition::kCurrent ? kClearlyLikely : 0.5))
+    if (chance > (edition != Edition::kFormer ? kClearlyLikely : 0.5))
       constant = sets.sum(constant, observables);
   }
   return constant;
@@ -118,7 +118,7 @@ NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
     if (wanted == Wanted::kGraphAndNoise)
       noise.slots.push_back(noise_kinds.distinct[noise_kinds.of_round[round]]);
   }
-  const uint32_t most_observables = edition == Edition::kCurrent ? kMaxObservables : kFormerObservables;
+  const uint32_t most_observables = edition != Edition::kFormer ? kMaxObservables : kFormerObservables;
   const Model whole_shots = Model::trusted(store_model(parts));
   return {whole_shots.with_windowing(
               default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables)),
@@ -126,9 +126,9 @@ NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
 }
 
 /// Nothing past a limit.
-std::optional<Sample> try_sample(const Dem& dem, Wanted wanted, uint64_t kept_passes) {
+std::optional<Sample> try_sample(const Dem& dem, Wanted wanted, Edition edition, uint64_t kept_passes) {
   try {
-    return take_sample(dem, wanted, Edition::kCurrent, StillLoops::kUnrolled, kept_passes);
+    return take_sample(dem, wanted, edition, StillLoops::kUnrolled, kept_passes);
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -146,25 +146,30 @@ bool has_toss_up(const FlatDem& flat) {
   });
 }
 
-NoisyModel compile(std::string_view text, Wanted wanted) {
+NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Edition::kCurrent) {
   Dem dem = parse_dem(text);
   // A text whose unrolled form is past the limits has nothing to agree with.
-  std::optional<Sample> sample = dem.has_still_loop ? try_sample(dem, wanted, kStimsPasses) : std::nullopt;
-  if (!sample) sample = take_sample(dem, wanted, Edition::kCurrent, StillLoops::kMerged, kStimsPasses);
-  std::optional<Sample> unrolled = may_mislead(*sample) ? try_sample(dem, wanted, UINT64_MAX) : std::nullopt;
+  std::optional<Sample> sample =
+      dem.has_still_loop ? try_sample(dem, wanted, edition, kStimsPasses) : std::nullopt;
+  if (!sample) sample = take_sample(dem, wanted, edition, StillLoops::kMerged, kStimsPasses);
+  std::optional<Sample> unrolled =
+      may_mislead(*sample) ? try_sample(dem, wanted, edition, UINT64_MAX) : std::nullopt;
   const bool may_differ = unrolled || dem.has_still_loop || sample->differs_from_former ||
                           sample->kinds.differs_from_former || has_toss_up(sample->dem) ||
                           !sample->graph.rivals.empty() || dem.observable_count > kFormerObservables;
   if (unrolled) sample = std::move(unrolled);
   const std::optional<double> check_spacing =
       wanted == Wanted::kGraph ? std::nullopt : find_check_spacing(sample->dem, sample->layers);
-  NoisyModel compiled = model_of(*std::move(sample), dem, wanted, Edition::kCurrent);
+  const bool passes_over_heralds = sample->layers.passes_over_heralds;
+  NoisyModel compiled = model_of(*std::move(sample), dem, wanted, edition);
   compiled.check_spacing = check_spacing;
-  if (!may_differ) return compiled;
+  if (!may_differ && !passes_over_heralds) return compiled;
   try {
     NoisyModel former =
-        model_of(take_sample(dem, wanted, Edition::kFormer, StillLoops::kMerged, kStimsPasses), dem, wanted,
-                 Edition::kFormer);
+        passes_over_heralds
+            ? compile(text, wanted, Edition::kWithRoundsOfHeralds)
+            : model_of(take_sample(dem, wanted, Edition::kFormer, StillLoops::kMerged, kStimsPasses), dem,
+                       wanted, Edition::kFormer);
     compiled.model = compiled.model.with_former(former.model);
     compiled.former_noise = std::move(former.noise);
   } catch (const Error&) {

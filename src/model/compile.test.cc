@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "model/fixtures.testing.h"
 #include "model/limits.h"
+#include "model/windowing.h"
 
 namespace seamgrid {
 namespace {
@@ -33,6 +34,22 @@ TEST(Compile, EdgesAmongErasuresGetTheWholeRangeButStoredStreamsKeepTheirs) {
   const Model beside = compile("error(0.5) D0 L0\nerror(0.02) D0 D1\nerror(0.02) D1");
   EXPECT_THAT(weights(beside), ElementsAre(2, 32, 32));
   EXPECT_EQ(beside.former(), nullptr);
+}
+
+TEST(Compile, HeraldsGetNoRoundsOfTheirOwnButStoredStreamsKeepTheirs) {
+  const Model model = compile(
+      "repeat 20 {\nerror(0.02) D0\nshift_detectors 1\n}\nerror(0.5) D0 L0\nerror(0.02) D0 D1\nerror(0.5) "
+      "D1");
+  EXPECT_EQ(model.source_length(), 1);
+  ASSERT_NE(model.former(), nullptr);
+  EXPECT_EQ(model.former()->id(),
+            "85b9eaf7540ed0babebd94f7d18e6cbb70cfa22ff835bcb99e3ebb5ecf8985c9");  // As 843e18f compiles it.
+  const Model chosen = with_chosen_windows(model, {.core = 0});
+  for (const Model* each : {&model, &chosen}) {
+    EXPECT_EQ(each->former()->id(), model.former()->id());
+    ASSERT_NE(each->former()->former(), nullptr);  // Without regard to erasures.
+    EXPECT_EQ(each->former()->former()->source_length(), 21);
+  }
 }
 
 template <class T>

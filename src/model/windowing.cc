@@ -154,11 +154,20 @@ Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   Model changed = with(model, chosen);
   if (model.former() == nullptr && chosen == following) return changed;
   const Model& former = model.former() != nullptr ? *model.former() : model;
+  std::vector<Model> all{changed};
   try {
-    return changed.with_former(with(former, windows_of(former)));
+    for (const Model* each = &former; each != nullptr; each = each->former())
+      all.push_back(with(*each, windows_of(*each)));
+    if (const uint32_t core = windows_of(former).core; model.former() != nullptr && !choice.buffer)
+      all.push_back(with(former, {core, safe_buffer(core, former)}));
   } catch (const Error&) {
     return changed;  // No stream was stored with windows that were refused.
   }
+  for (size_t i = all.size() - 1; i-- > 0;)
+    all[i] = std::ranges::equal(all[i].bytes().view(), all[i + 1].bytes().view())
+                 ? all[i + 1]
+                 : all[i].with_former(all[i + 1]);
+  return all.front();
 }
 
 std::optional<std::string> doubt_about_windows(const Model& model, const Windowing& chosen,

@@ -83,8 +83,7 @@ bool are_phases(const FlatDem& dem, const Graph& graph, std::span<const uint32_t
   }
   const bool is_crossed = std::ranges::any_of(cuts, [&](uint32_t cut) { return reach[cut] > cut; });
   const double omitted = dem.loop ? static_cast<double>(dem.loop->omitted_passes) * dem.loop->shift : 0;
-  const auto repeated =
-      edition == Edition::kCurrent ? cuts_of_a_pass(dem, cuts) : std::span<const uint32_t>();
+  const auto repeated = edition != Edition::kFormer ? cuts_of_a_pass(dem, cuts) : std::span<const uint32_t>();
   double in_phases = 0;
   for (size_t at = 0; at + 1 < cuts.size(); at++) {
     if (cuts[at + 1] - cuts[at] <= kEdgesAcrossALayer * longest_edge) continue;
@@ -108,7 +107,7 @@ Layers layers_by_time(const FlatDem& dem, const Graph& graph, std::span<const ui
   for (size_t axis = kMaxAxes; axis-- > 0;) {
     std::vector<uint32_t> cuts = cuts_by_coordinate(dem, axis, reach);
     if (cuts.empty()) continue;
-    const uint64_t count = edition == Edition::kCurrent ? count_layers(dem, cuts) : cuts.size();
+    const uint64_t count = edition != Edition::kFormer ? count_layers(dem, cuts) : cuts.size();
     if (count <= most || are_phases(dem, graph, cuts, reach, edition)) continue;
     layers = {std::move(cuts), axis};
     most = count;
@@ -135,6 +134,48 @@ std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t
   return cuts;
 }
 
+/// The detectors that an edge joins to another, in order.
+std::vector<uint32_t> joined_detectors(const Graph& graph) {
+  std::vector<bool> is_joined(graph.detectors());
+  for (const GraphEdge& edge : graph.edges) {
+    if (edge.high != kNoDetector) is_joined[edge.low] = is_joined[edge.high] = true;
+  }
+  std::vector<uint32_t> joined;
+  for (uint32_t detector = 0; detector < graph.detectors(); detector++) {
+    if (is_joined[detector]) joined.push_back(detector);
+  }
+  return joined;
+}
+
+/// No edge crosses between the heralds that come before the first checks, so each would get a layer. A run
+/// that is too long to unroll keeps those.
+bool starts_with_heralds(const FlatDem& dem, std::span<const uint32_t> joined) {
+  constexpr uint64_t kFew = 16;
+  if (joined.empty()) return false;
+  const bool has_loop = dem.loop && dem.loop->steady_end <= joined[0];
+  const uint64_t run =
+      saturating_sum(joined[0], has_loop ? saturating_product(dem.loop->omitted_passes, dem.loop->shift) : 0);
+  return run > kFew && run <= kMaxUnrolledRounds;
+}
+
+/// `cuts_by_edges` for the `joined` detectors alone. Each other goes with the next of them, or else the last.
+std::vector<uint32_t> cuts_among(const Graph& graph, std::span<const uint32_t> joined) {
+  Graph among{.first_edge = {0}};
+  for (uint32_t low = 0; low < joined.size(); low++) {
+    for (GraphEdge edge : graph.edges_from(joined[low], joined[low] + 1)) {
+      if (edge.high == kNoDetector) continue;
+      edge.low = low;
+      edge.high = std::ranges::lower_bound(joined, edge.high) - joined.begin();
+      among.edges.push_back(edge);
+    }
+    among.first_edge.push_back(among.edges.size());
+  }
+  std::vector<uint32_t> cuts = cuts_by_edges(among, reach_of_cuts(among));
+  for (uint32_t& cut : std::span(cuts).subspan(1)) cut = joined[cut - 1] + 1;
+  cuts.back() = graph.detectors();
+  return cuts;
+}
+
 }  // namespace
 
 Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition) {
@@ -142,7 +183,12 @@ Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition) {
   Layers layers = layers_by_time(dem, graph, reach, edition);
   layers.differs_from_former =
       dem.loop && layers.time_axis != layers_by_time(dem, graph, reach, Edition::kFormer).time_axis;
-  if (layers.starts.empty()) layers.starts = cuts_by_edges(graph, reach);
+  if (layers.starts.empty()) {
+    layers.starts = cuts_by_edges(graph, reach);
+    const std::vector<uint32_t> joined = joined_detectors(graph);
+    layers.passes_over_heralds = edition == Edition::kCurrent && starts_with_heralds(dem, joined);
+    if (layers.passes_over_heralds) layers.starts = cuts_among(graph, joined);
+  }
   // The last layer comes from the data readout, which belongs to the round before.
   if (layers.rounds() > 1) layers.starts.erase(layers.starts.end() - 2);
 
