@@ -25,7 +25,7 @@ from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 
 PEER = "correlated PyMatching"
-BATCH_DETECTORS = 4_000_000
+BATCH_DETECTORS = 10_000_000
 
 #: Of the current point. The workers inherit them.
 decoders: dict[str, Callable[[np.ndarray], np.ndarray]] = {}
@@ -47,7 +47,7 @@ def decode_batch(circuit: stim.Circuit, shots: int) -> list[tuple[int, float]]:
     )
     results = []
     for decode in decoders.values():
-        decode(events[:2])
+        decode(events[:1])
         start = time.process_time()
         results.append((int((decode(events) != flips).sum()), time.process_time() - start))
     return results
@@ -70,6 +70,8 @@ def measure(point: str, args: argparse.Namespace) -> dict[str, object]:
         decoders[name] = partial(matching.decode_batch, enable_correlations=name == PEER, **packed)
     if args.tesseract:
         decoders["Tesseract"] = tesseract_for(circuit.detector_error_model())
+    for name in args.without:
+        del decoders[name]
     decode_batch(circuit, 2)
 
     batch = 100 if args.tesseract else BATCH_DETECTORS // dem.num_detectors + 10
@@ -108,6 +110,7 @@ def main() -> None:
     parser.add_argument("points", nargs="*", help="DISTANCE:P_BULK, and :ROUNDS unless those are 2d")
     parser.add_argument("--errors", type=int, default=300, help=f"a point ends once {PEER} has so many")
     parser.add_argument("--tesseract", action="store_true", help="with a beam of 8 and one order")
+    parser.add_argument("--without", nargs="+", default=[], metavar="DECODER")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--plot", metavar="FILE", help="draw the results on standard input")
     args = parser.parse_args()

@@ -64,7 +64,7 @@ class Upgrade:
         return {stream["id"]: stream["acknowledged"] for stream in status["streams"]}
 
     def upgrade_node(self, node_id: int) -> None:
-        assert self.cluster.status()["cluster_version"] == 2
+        assert self.cluster.status()["cluster_version"] < 4
         wait_until(lambda: self.cluster.node(node_id)["safe_to_stop"])
         pid = self.cluster.node(node_id)["pid"]
         os.kill(pid, signal.SIGTERM)
@@ -100,7 +100,7 @@ class Upgrade:
         self.hold("before the upgrade")
         for node in self.cluster.status()["nodes"]:
             self.upgrade_node(node["id"])
-        wait_until(lambda: self.cluster.status()["cluster_version"] == 3)
+        wait_until(lambda: self.cluster.status()["cluster_version"] == 4)
         self.check_client(PROGRAM)
         self.hold("a new client has used a new stream")
         self.check_job()

@@ -316,9 +316,12 @@ INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());
 
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   found(3, 0);
-  const auto create_under = [&](uint32_t version) {
-    const StreamRecord wanted{
-        .user = "ada", .name = std::to_string(version), .model_id = "model", .rule_version = version};
+  const auto create_under = [&](uint32_t version, uint8_t rule = 0) {
+    const StreamRecord wanted{.user = "ada",
+                              .name = std::to_string(version + 10 * rule),
+                              .model_id = "model",
+                              .rule = rule,
+                              .rule_version = version};
     run([&](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, context_, edit); });
   };
   const auto set_version = [&](ClusterVersion version) {
@@ -332,7 +335,10 @@ TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   EXPECT_THAT([&] { create_under(3); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
   set_version(ClusterVersion::k3);
   create_under(3);
-  EXPECT_THAT(catalog_->streams, SizeIs(3));
+  EXPECT_THAT([&] { create_under(2, 3); }, ThrowsMessage<Error>(HasSubstr(R"("ensemble" only once all)")));
+  set_version(ClusterVersion::k4);
+  create_under(2, 3);
+  EXPECT_THAT(catalog_->streams, SizeIs(4));
 }
 
 TEST_F(Plans, KeepEachStreamWithinACell) {

@@ -91,7 +91,9 @@ TEST(Reference, CorrectionsCancelAndDependOnlyOnNearbyRounds) {
     const Round longer = model.source_length() + Round{model.folding().period} * (random() % 50);
     const Round length = model.allows_length(longer) ? longer : model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;
-    const Rule rule = kRules[random() % kRules.size()];
+    // The reference of `ensemble` is slow, so it gets few of the graphs.
+    const Rule drawn = kRules[random() % (kRules.size() - 1)];
+    const Rule rule = seed % 50 == 0 ? Rule::kEnsemble : drawn;
     junctions += check_shot(model, rule, length, defects);
     check_shot(model, rule, length, RoundsView(defects).slice(0, 1 + random() % length));
   }
