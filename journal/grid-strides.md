@@ -99,6 +99,49 @@ What is left, on 16 units of the quiet host, with the trace's own cost of about 
 Flat time allows 210, and sixteen units that each decode whole windows take 141 for one. With 24 or 30 units the mean unit is as busy as with 16, probably since the 32 threads share 16 cores. So even a chain with no waits and no pool
 would miss here. Hops are no longer the largest loss: a stride's letters take a unit about 0.7 µs. Boxes that cut space should draw level at 24 whole cores and win from 40, which no machine of ours has, so they are still not built.
 
+## A second trace, and four changes
+
+`experiments/chain-trace` has the tools. The machine is a quiet virtual Zen 3 with AVX2. Its 32 threads behave like 16 cores: a loop of multiplications runs 1.3 to 1.55 times slower on all of them than on one, and already 1.2 to 1.35 times on 16, since
+the host pairs them at random. A cache line takes 33 ns to the core's other thread, 55 to a near core and 215 to a far one. Flat time allows about 275, 465 and 770 µs at 0.1, 0.3 and 0.5%, and all 30 units decoding whole windows take 125, 350 and 745.
+So at 0.5% a chain with no cost of its own would just be flat on this machine.
+
+Before the changes, on 16 units, in µs. The trace itself adds about 20.
+
+| | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| The pool, before the first box and after the last | 52 | 95 | 100 |
+| The mean unit: unpacking, weighing and pairing | 67 | 142 | 224 |
+| The kernel's steps of growth | 56 | 149 | 364 |
+| Waking and merging at the cuts, with the slice's own merges | 24 | 59 | 130 |
+| Writing, sending and taking letters, and the tree | 50 | 69 | 89 |
+| Peeling, listing, checking and answering | 43 | 81 | 135 |
+| Waiting | 74 | 153 | 409 |
+| **A window** | **384** | **773** | **1,503** |
+
+On 30 units the mean unit was busy for 230, 440 and 879, against 240, 499 and 943: thinner slices only share cores more. Pinning units, in either order, changed nothing.
+
+Each change adds to those above it. The figures are a median window on 20 units, in three runs in turn. The host moves one run by up to 10%, so only the sum, 10 to 12%, is beyond doubt.
+
+| Change | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| None | 417, 411, 388 | 793, 777, 686 | 1,455, 1,557, 1,432 |
+| A slice that a cluster spans sends its own news at once, and a short sequel later | 432, 418, 371 | 777, 764, 784 | 1,458, 1,537, 1,382 |
+| It weighs and pairs one round past a cut, not three; sifts with vectors; has 16-bit labels; and peels without a leaf for each even owner | 530, 398, 382 | 744, 730, 742 | 1,395, 1,414, 1,277 |
+| One order for all boxes, and warm memory for the joined edges | 411, 416, 333 | 698, 769, 666 | 1,380, 1,293, 1,294 |
+| Woken rows are weighed while the letters travel, and the tree works only on a change | 375, 370, 352 | 698, 715, 661 | 1,382, 1,331, 1,249 |
+
+**Wrong guess:** we expected 250 µs from the sequels at 0.5%, where 180 of the 245 hops are relays. They gained 20 at most. The waits there are for the slices that hold the large cluster, and not for its news.
+
+What lost:
+
+| Idea | Result |
+|---|---|
+| Growth without edge order | On one core it takes 1.02 of the time ([kernel-2.md](kernel-2.md#the-third-round)). In a slice, sorting and repairing the forest are 1.4% of the busy time by a profile, which is all that it could save. The last pass would need a second union-find and keyed letters, so we didn't build that. |
+| Reading a neighbour's cells and labels in shared memory | A model that moves the same cache lines (`shared_cells.cc`) takes 900 ns a stride between far cores, and letters 335. Between near ones it is 280 against 90, and on a Xeon 1,295 against 342. Reaches, claims and merges each need their own hand-over, where a letter needs one. |
+| Fetching a ring's first line with the others; polling its next lines too; owning them in advance | 380, 358, 348; 357, 357, 348; and 354, 372, 356 at 0.1%. No gain at 0.5%. All within the noise, so not kept. |
+
+Boxes that cut space are still not built. They would help with the waits at 0.5%, but only on more whole cores than we have.
+
 ## Settle-alone
 
 Under version 1 units swapped defects, and regrew only the pieces that changed. Under version 2 a cluster's growth also depends on the sleepers and the guiding edges wherever it goes, and pairing can't be repeated on a subset of defects.

@@ -32,6 +32,27 @@ With only the first two, the Zen 3 at 1.85 times the night had 21% on grids, too
 
 **Tried and dropped:** long windows on one unit in the urgent queue. It cut their p99 from 32 to 29 ms, but a hog's long windows would then starve all short ones.
 
+## Long windows on cores that stall
+
+**Problem.** On five 8-core virtual machines, the last streams over 50 ms were at d=45 and 51. Their windows take one unit 7 to 12 ms, and come so seldom that three late ones in five minutes fail the stream. The planner gave them two units at most,
+though half the cores idled. A core that stalled cost twice the box's time and 10 ms before a retry, which threw the grid's work away.
+
+**Decision.** A window may have the units that the pool can spare. Units count each stride in shared memory, so the pool knows of a stall in about 5 ms. It then starts a second attempt and keeps the first, since most stalls are short.
+Boxes poll for 2 ms, not 0.5, because those hosts take that long to wake a core. That last figure is from their wake-ups, and we didn't time it apart.
+
+Three d=51 streams at 0.5% on five units and four shared cores, with one unit stopped for 40 ms of about every 100. Lag in ms, in two runs of 430 windows:
+
+| | Median | p99 | Servers' ns a defect |
+|---|---|---|---|
+| `843e18f` | 13.6, 12.9 | 58, 54 | 167, 161 |
+| Now | 9.7, 11.5 | 49, 55 | 175, 188 |
+| Now, with every window on one unit | 18.0, 18.2 | 63, 56 | 119, 124 |
+
+So a grid doesn't make the lag worse there, and costs half as much CPU again. About 2 ms of the gain over `843e18f` is from quicker acknowledgements. These runs **don't show a better p99:** it is their four worst windows, and a run's first ones
+meet cold memory. With other programs on the same cores, the pool's own time had a median of 14 ms and a p99 of 59 on grids, and 25 and 82 without. In the simulator, a 9 ms window whose core stalls for good takes under 12 ms.
+
+Decoding ahead of a window's last round could do only the unpacking and the first part's pairing, a fifth of the work, since a cluster may span the window. We didn't build it.
+
 ## Very large windows
 
 `wide-night` fell behind and stayed there, on a machine with cores to spare. Four things fed each other.

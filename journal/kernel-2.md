@@ -145,6 +145,33 @@ These lost:
 
 Halving the number of strides gains so little because a stride's cost is in its claims, meetings and fills, whose numbers don't change.
 
+### The third round
+
+The aim was 0.8 of `843e18f`'s time with the same edges. **It reached 0.92 with AVX-512, and 0.965 with AVX2,** on a busy Xeon (Emerald Rapids) where the job took 135 to 160 cycles a defect.
+Each row is against the one before, and a run is good to about 0.01.
+
+| Change | AVX-512 | AVX2 | Cycles a defect |
+|---|---|---|---|
+| Rows and backers by blended loads and one shuffle (`Blend`) | 0.962 | Not used | Guidance −1.0, pairing −1.9, looking −1.8 |
+| Clearing and both pairings follow one another through tiles of 20 KB | 0.994 | 1.000 | Pairing −2.1. On d=51 windows alone the time is 0.974. Tiles of 128 KB gain nothing. |
+| Prefetching the lines that are about to be stored to | 0.954 | 0.965 | Owners' labels −2.2, woken rows' −2.5, the list of awake rows −1.4 |
+| The same for the lists that placing and pairing append to | 0.99 | With the row above | Placing −0.7, pairing −0.4 |
+
+**Wrong guess:** that a d=51 window pairs three times slower than a small one because of its nine sweeps over the cells. With tiles it still took 36 cycles, not 40. Over a quarter of that went to making
+owners, which is little more than two stores each. Stores leave the core in order, so their misses hardly overlap: a bare loop of scattered stores over 8 MB took 7.1 ns each, and 3.2 with a prefetch. The earlier rounds had prefetched only for loads.
+
+What lost, or was only counted:
+
+| Idea | Result |
+|---|---|
+| Prefetching for the stores of claims, meetings, fills and lowered weights; for resumed rows; before clearing | No step changed by over 0.3 cycles |
+| Growth without edge order: join in any order, and choose the forest at the end (`experiments/unordered-growth.patch`) | 1.02. Merging falls by 2.9 cycles, and the last pass takes 6.5. |
+| Weighing a woken row only when it first grows | Counted. Of 0.52 rows that wake for each defect, 0.18 never grow. That is worth 2 cycles, and noting the others' weights would cost 1. |
+| Parking a lone defect until its first edge can fill | Counted. 0.59 of the 1.9 visits are quiet ones before tick 25, about 8 cycles. Finding the tick, and waking the defect when a neighbour grows, would take half of that. The plain form [lost](#tuning) before. |
+| The kernel's numbering on the wire | Not built. It would save two look-ups, about 5%. Rounds and corrections are stored as they travel, so it needs a new stored format, or the same look-ups in the clients. |
+
+In the service, 92% of the units' time is in the program's own code and 2% in the system, with the benchmark's profile. So there is nothing to win around the kernel either. We found no idea that makes growth much cheaper with the same edges.
+
 ## Cold memory
 
 **Problem.** A unit's first large windows took 25 to 50 ms where 6 were expected, with only 4 to 10 page faults. On those virtual machines a fresh
