@@ -330,13 +330,12 @@ class Service::State {
     if (!is_at_home() || std::exchange(ending_turn, true)) return;
     for (bool more = true; more;) {
       for (const PeerMessage& message : std::exchange(to_self, {})) dispatch(options.self, message);
-      store.journal().submit();
       const std::span<const StreamId> changes = store.take_changes();
       for (const StreamId stream : changes) anti_entropy.on_change(stream);
       for (const StreamId stream : changes) host.on_change(stream);
       more = !changes.empty() || !to_self.empty();
     }
-    store.flush();
+    if (!std::exchange(is_flush_due, true)) host.defer([this] { is_flush_due = false, store.flush(); });
     ending_turn = false;
   }
 
@@ -635,6 +634,7 @@ class Service::State {
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
   bool has_cluster = false;
   bool ending_turn = false;
+  bool is_flush_due = false;
   bool has_distrusted_journal = false;
   std::vector<StreamId> unsaved_checks;  ///< Until the journal is known to be this cluster's.
 };

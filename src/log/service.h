@@ -45,6 +45,9 @@ class Host {
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }
   /// The size at which the journal stops copying other replicas' rounds, since the disk has no more room.
   virtual uint64_t journal_room() const { return UINT64_MAX; }
+  /// May put the task off until all that has arrived is handled, so that one frame saves it all. It must not
+  /// outlive the service.
+  virtual void defer(const std::function<void()>& task) { task(); }
   /// When anything but a sign of life last came from that client.
   virtual Time last_delivery(ClientId /*client*/) const { return {}; }
   /// While it does, it can't tell whether a writer has gone.

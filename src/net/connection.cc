@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "net/due_writes.h"
 #include "net/frame_queue.h"
 #include "net/frames_ahead.h"
 #include "net/lookup.h"
@@ -50,6 +51,29 @@ void tune(int socket, bool is_caller) {
   }
 }
 
+class TcpConnection;
+
+/// The connections of one `io_context` that have something to write, and no write under way.
+class DueWrites final : public asio::io_context::service {
+ public:
+  static inline asio::io_context::id id;
+
+  explicit DueWrites(asio::io_context& io) : service(io) {}
+
+  void add(std::shared_ptr<TcpConnection> connection) {
+    due_.push_back(std::move(connection));
+    if (!std::exchange(is_posted_, true))
+      asio::post(get_io_context(), [this] { is_posted_ = false, write(); });
+  }
+  bool write();
+
+ private:
+  void shutdown() override { due_.clear(); }
+
+  std::deque<std::shared_ptr<TcpConnection>> due_;
+  bool is_posted_ = false;
+};
+
 /// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
 class TcpConnection final : public Connection,
                             public FramesAhead,
@@ -87,8 +111,7 @@ class TcpConnection final : public Connection,
       if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
     });
     if (!remote_) return begin();
-    auto& io = static_cast<asio::io_context&>(socket_.get_executor().context());
-    lookup_.emplace(io, *remote_, then([this](const Lookup::Endpoints& found) {
+    lookup_.emplace(due_.get_io_context(), *remote_, then([this](const Lookup::Endpoints& found) {
                       asio::async_connect(socket_, found, then([this](const tcp::endpoint&) { begin(); }));
                     }));
   }
@@ -123,6 +146,8 @@ class TcpConnection final : public Connection,
   void read_on() override { read(); }
 
  private:
+  friend DueWrites;
+
   /// A connection between two threads. It has read `unhandled` bytes, and has nothing to write.
   struct Moving {
     Fd socket;
@@ -144,6 +169,7 @@ class TcpConnection final : public Connection,
     on_left_([moving](asio::io_context& io) {
       tcp::socket socket(io, moving->protocol, moving->socket.get());
       moving->socket.release();
+      socket.non_blocking(true);
       std::shared_ptr<Connection> reopened = make(std::move(socket), nullptr, std::nullopt);
       auto& self = static_cast<TcpConnection&>(*reopened);
       self.queued_ = {};  // It has greeted.
@@ -174,6 +200,7 @@ class TcpConnection final : public Connection,
   }
 
   void begin() {
+    socket_.non_blocking(true);
     tune(socket_.native_handle(), remote_.has_value());
     if (!tls_ && !remote_) peer_name_ = local_peer_name(socket_.native_handle());
     if (tls_) guarded([&] { decrypt({}); });  // A caller speaks first.
@@ -232,16 +259,10 @@ class TcpConnection final : public Connection,
   }
 
   void write_soon() {
-    if (std::exchange(writer_busy_, true)) return;
-    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+    if (!std::exchange(writer_busy_, true)) due_.add(shared_from_this());
   }
 
   void write() {
-    while (!closed_ && !waiting_.empty() && waiting_.front().first <= written_) {
-      const std::function<void()> action = std::move(waiting_.front().second);
-      waiting_.pop_front();
-      action();
-    }
     if (closed_) return;
     const size_t size = tls_ && !tls_->established() ? 0 : std::min(queued_.size(), kBytesPerTurn);
     queued_.peek(size, views_);
@@ -252,28 +273,33 @@ class TcpConnection final : public Connection,
     }
     buffers_.clear();
     for (const ByteView view : views_) buffers_.emplace_back(view.data(), view.size());
-    if (asio::buffer_size(buffers_) == 0) {
-      writer_busy_ = false;
-      return;
-    }
-    // Asio's `async_write` would take 16 buffers and 64 KiB at a time.
-    write_buffers(0, size);
+    // Asio's `write` would take 16 buffers and 64 KiB at a time.
+    std::error_code error;
+    const size_t count = socket_.write_some(buffers_, error);
+    if (!error || error == asio::error::would_block) return on_written(0, size, count);
+    asio::post(socket_.get_executor(), std::bind_front(then([] {}), error));
   }
 
-  /// Writes `buffers_` from `first` on. They stand for `size` bytes of the queue.
-  void write_buffers(size_t first, size_t size) {
-    socket_.async_write_some(std::span(buffers_).subspan(first), then([this, first, size](size_t count) {
-                               size_t next = first;
-                               for (; next < buffers_.size() && count >= buffers_[next].size(); ++next)
-                                 count -= buffers_[next].size();
-                               if (next < buffers_.size()) {
-                                 buffers_[next] += count;
-                                 return write_buffers(next, size);
-                               }
-                               queued_.drop(size);
-                               written_ += size;
-                               write();
-                             }));
+  /// So many bytes of `buffers_`, from `first` on. They all stand for `size` bytes of the queue.
+  void on_written(size_t first, size_t size, size_t count) {
+    for (; first < buffers_.size() && count >= buffers_[first].size(); ++first)
+      count -= buffers_[first].size();
+    if (first < buffers_.size()) {
+      buffers_[first] += count;
+      return socket_.async_write_some(
+          std::span(buffers_).subspan(first),
+          then([this, first, size](size_t more) { on_written(first, size, more); }));
+    }
+    queued_.drop(size);
+    written_ += size;
+    while (!closed_ && !waiting_.empty() && waiting_.front().first <= written_) {
+      const std::function<void()> action = std::move(waiting_.front().second);
+      waiting_.pop_front();
+      action();
+    }
+    writer_busy_ = false;
+    if (tls_ ? tls_->has_output() || (tls_->established() && queued_.size() != 0) : queued_.size() != 0)
+      write_soon();
   }
 
   void fail(const std::string& reason) {
@@ -292,6 +318,8 @@ class TcpConnection final : public Connection,
   }
 
   tcp::socket socket_;
+  DueWrites& due_ =
+      asio::use_service<DueWrites>(static_cast<asio::io_context&>(socket_.get_executor().context()));
   std::optional<Lookup> lookup_;
   asio::steady_timer deadline_;
   std::unique_ptr<TlsSession> tls_;
@@ -313,7 +341,20 @@ class TcpConnection final : public Connection,
   bool closed_ = false;
 };
 
+bool DueWrites::write() {
+  bool has_more = false;
+  for (size_t left = due_.size(); left != 0; left--) {
+    const std::shared_ptr<TcpConnection> connection = std::move(due_.front());
+    due_.pop_front();
+    connection->write();
+    has_more |= connection->writer_busy_;
+  }
+  return has_more || !due_.empty();
+}
+
 }  // namespace
+
+bool write_what_is_due(asio::io_context& io) { return asio::use_service<DueWrites>(io).write(); }
 
 std::shared_ptr<Connection> connect_to(asio::io_context& io, const Address& address, const TlsContext& tls) {
   return TcpConnection::make(tcp::socket(io), tls, address);

@@ -31,6 +31,7 @@ class TlsSession {
   /// What is to be sent. It is valid until the next call of this.
   ByteView take_output();
 
+  bool has_output() const { return !output_.empty(); }
   bool established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
   const SSL* handle() const { return ssl_.get(); }
 

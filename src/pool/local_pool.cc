@@ -26,7 +26,18 @@ Pool::Pool(asio::io_context& io, const PoolOptions& options)
     : Pool(local_seams(std::make_shared<IoLoop>(io), io, options), options.late_windows) {}
 
 std::unique_ptr<Pool> make_pool_on(AsioLoop& loop, const PoolOptions& options) {
-  return std::make_unique<Pool>(local_seams({&loop, [](Loop*) {}}, loop.io(), options), options.late_windows);
+  pool::PoolSeams seams =
+      local_seams({&loop, [](AsioLoop* used) { used->set_interlude_task(nullptr); }}, loop.io(), options);
+  // Corrections that are ready leave with the acknowledgements.
+  seams.start_units = [&loop, start = std::move(seams.start_units)](const pool::Units::Handlers& handlers) {
+    std::unique_ptr<pool::OwnUnits> units = start(handlers);
+    loop.set_interlude_task([&loop, &units = *units, on_quiet = handlers.on_quiet] {
+      units.poll(loop.now());
+      on_quiet();
+    });
+    return units;
+  };
+  return std::make_unique<Pool>(std::move(seams), options.late_windows);
 }
 
 }  // namespace seamgrid

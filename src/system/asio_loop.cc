@@ -1,5 +1,7 @@
 #include "system/asio_loop.h"
 
+#include <semaphore.h>
+
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <ctime>
@@ -7,6 +9,7 @@
 
 #include "base/random.h"
 #include "base/thread_rank.h"
+#include "net/due_writes.h"
 #include "net/waker.h"
 #include "runtime/mailbox.h"
 
@@ -79,13 +82,23 @@ class AsioLoop::ListedTimer final : public Timer {
 };
 
 struct AsioLoop::Inbox {
+  Inbox() { sem_init(&hurry, 0, 0); }
+  Inbox(const Inbox&) = delete;
+  Inbox& operator=(const Inbox&) = delete;
+  ~Inbox() { sem_destroy(&hurry); }
+
   void post(Task task) {
     tasks.push(std::move(task));
+    wake();
+  }
+  void wake() {
     if (asleep && asleep.exchange(false)) waker.wake();
   }
 
   Mailbox<Task> tasks;
-  /// The loop sets it before its last look at `tasks`, and a sender reads it after pushing. So one sees the
+  Mailbox<Task> hurried_tasks;
+  sem_t hurry{};  ///< Raised after each of those, and lowered before they are taken.
+  /// The loop sets it before its last look at the tasks, and a sender reads it after pushing. So one sees the
   /// other.
   std::atomic<bool> asleep = false;
   Waker waker;
@@ -115,14 +128,15 @@ struct AsioLoop::Reactor {
   asio::io_context io{1};
   asio::steady_timer alarm{io};
   Waker::Watch watch;
-  bool is_drained = true;  ///< By the last `poll`.
+  bool is_drained = true;  ///< By the last `poll`, and the writes since.
 };
 
 AsioLoop::AsioLoop()
     : inbox_(std::make_shared<Inbox>()), reactor_(std::make_unique<Reactor>(inbox_->waker)) {}
 
 AsioLoop::~AsioLoop() {
-  inbox_->tasks.pop_all([](const Task&) {});  // They may own things that need the `io_context`.
+  // They may own things that need the `io_context`.
+  for (Mailbox<Task>* tasks : {&inbox_->tasks, &inbox_->hurried_tasks}) tasks->pop_all([](const Task&) {});
 }
 
 Time AsioLoop::now() const { return KeptTime::now(); }
@@ -130,6 +144,12 @@ Time AsioLoop::now() const { return KeptTime::now(); }
 asio::io_context& AsioLoop::io() { return reactor_->io; }
 
 void AsioLoop::post(Task task) { inbox_->post(std::move(task)); }
+
+void AsioLoop::post_at_once(Task task) {
+  inbox_->hurried_tasks.push(std::move(task));
+  sem_post(&inbox_->hurry);
+  inbox_->wake();
+}
 
 std::unique_ptr<Timer> AsioLoop::make_timer(Task task) {
   return std::make_unique<ListedTimer>(*this, std::move(task));
@@ -155,10 +175,21 @@ void AsioLoop::run() {
     longest_turn_ = std::max(longest_turn_, cpu_time_ - before);
     if (!reactor_->is_drained) continue;
     if (least_period_ != Duration()) {
-      std::this_thread::sleep_until(start + least_period_);
-    } else if (!stopped_ && deferred_.empty()) {
+      rest_until(start + least_period_);
+    } else if (!stopped_) {
       sleep();
     }
+  }
+}
+
+void AsioLoop::rest_until(Time end) {
+  const std::chrono::nanoseconds since = end.time_since_epoch();
+  const timespec deadline{since / std::chrono::seconds(1), (since % std::chrono::seconds(1)).count()};
+  while (reactor_->is_drained && Clock::now() < end &&
+         sem_clockwait(&inbox_->hurry, CLOCK_MONOTONIC, &deadline) == 0) {
+    if (inbox_->hurried_tasks.pop_all(run_task) == 0) continue;
+    if (interlude_task_) run_task(interlude_task_);
+    finish_turn();
   }
 }
 
@@ -169,21 +200,26 @@ void AsioLoop::sleep() {
   }
   inbox_->asleep = true;
   KeptTime::forget();
-  if (inbox_->tasks.empty()) reactor_->io.run_one();
+  if (inbox_->tasks.empty() && inbox_->hurried_tasks.empty()) reactor_->io.run_one();
   inbox_->asleep = false;
 }
 
 void AsioLoop::turn() {
   reactor_->poll();  // First, so that no timeout overlooks an answer that has come.
-  size_t tasks = inbox_->tasks.pop_all(run_task);
-  for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now; tasks++) {
-    timers_.begin()->second->fire();
+  inbox_->tasks.pop_all(run_task);
+  while (sem_trywait(&inbox_->hurry) == 0) {
   }
-  if (deferred_.empty() && tasks == 0) return;
+  inbox_->hurried_tasks.pop_all(run_task);
+  for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now;)
+    timers_.begin()->second->fire();
+  finish_turn();
+}
+
+void AsioLoop::finish_turn() {
   while (!deferred_.empty()) {
     for (const Task& task : std::exchange(deferred_, {})) run_task(task);
   }
-  reactor_->poll();  // Connections write now what the turn has queued.
+  if (write_what_is_due(reactor_->io) || !deferred_.empty()) reactor_->is_drained = false;
 }
 
 }  // namespace seamgrid

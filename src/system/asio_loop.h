@@ -25,9 +25,15 @@ class AsioLoop final : public Loop {
   uint64_t random() override;
 
   asio::io_context& io();
-  /// From now on turns start at least this far apart, and nothing wakes the loop between them (`TurnClock`).
-  /// With zero, it answers at once.
+  /// From now on turns start at least this far apart (`TurnClock`), and only `post_at_once` wakes the loop
+  /// between them. With zero, it answers at once.
   void set_least_period(Duration period) { least_period_ = period; }
+  /// As `post`, but in its own order, and without waiting for the next turn. It then runs in an *interlude*,
+  /// which ends as a turn does, but reads no socket and runs no other posted task, and so takes on no new
+  /// work.
+  void post_at_once(Task task);
+  /// It is run in each interlude. It may be null.
+  void set_interlude_task(Task task) { interlude_task_ = std::move(task); }
   /// Runs on the calling thread, until the end of a turn in which `stop` was called.
   void run();
   void stop() { stopped_ = true; }
@@ -43,6 +49,9 @@ class AsioLoop final : public Loop {
   using Timers = std::multimap<Time, ListedTimer*>;
 
   void turn();
+  void finish_turn();
+  /// With interludes, unless one leaves more to write.
+  void rest_until(Time end);
   /// Until there is anything to do.
   void sleep();
 
@@ -53,6 +62,7 @@ class AsioLoop final : public Loop {
   const std::unique_ptr<Reactor> reactor_;
   Timers timers_;  ///< Those that are set.
   std::vector<Task> deferred_;
+  Task interlude_task_;
   bool stopped_ = false;
 };
 

@@ -77,6 +77,38 @@ TEST(AsioLoop, TimeMovesOnlyBetweenTasksAndOnOtherThreads) {
   EXPECT_GE(loop.now(), first + 1ms);
 }
 
+TEST(AsioLoop, AnInterludeWritesButTakesOnNothing) {
+  AsioLoop loop;
+  std::shared_ptr<Connection> server;
+  std::vector<std::string> order;
+  const Listener listener(loop.io(), {"127.0.0.1", 0}, nullptr, [&](std::shared_ptr<Connection> accepted) {
+    server = std::move(accepted);
+    server->start({.on_frame = [&](ByteView frame) { order.emplace_back(text_of(frame)), loop.stop(); }});
+  });
+  const auto client = connect_to(loop.io(), {"127.0.0.1", listener.port()}, nullptr);
+  client->start({});
+  client->send(bytes_of("connected"));
+  loop.run();
+
+  struct Done {};
+  loop.set_least_period(1h);
+  loop.set_interlude_task([&] { order.emplace_back("interlude"); });
+  loop.defer([&] {
+    loop.post([&] { order.emplace_back("posted"); });
+    loop.post_at_once([&] {
+      loop.defer([&] {
+        client->send(bytes_of("read"));
+        client->when_written([&] {
+          order.emplace_back("written");
+          std::jthread([&] { loop.post_at_once([] { throw Done(); }); }).join();
+        });
+      });
+    });
+  });
+  EXPECT_THROW(loop.run(), Done);
+  EXPECT_THAT(order, ElementsAre("connected", "interlude", "written"));
+}
+
 TEST(AsioLoop, TellsItsLongestTurnOnce) {
   AsioLoop loop;
   loop.post([&] {
