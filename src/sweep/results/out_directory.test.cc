@@ -125,10 +125,10 @@ TEST_F(Out, RefusesWhatItCannotExtend) {
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("has a report.json")));
   write("stats.csv", "someone else's");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("can't be extended")));
-  write("tallies.json", R"({"version": 4})");
+  write("tallies.json", R"({"version": 5})");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("repeat the noise")));
   write("run.json", "");
-  EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("version 4, and this program reads up to version 3")));
+  EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("version 5, and this program reads up to version 4")));
   write("tallies.json", R"({"version": 1)");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("damaged")));
 }

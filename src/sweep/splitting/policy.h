@@ -22,6 +22,8 @@ struct Policy {
   // A run of size 1 has these shots, and a larger one in proportion.
   static constexpr double kLeastShots = 16;
   static constexpr double kShotsPerStep = 2;
+  /// A step that takes fewer than this from the average shot only changes the shots' weights.
+  static constexpr double kMostReweighedFaults = 1;
   static constexpr size_t kStirs = 2;
   static constexpr double kRedrawnPerStep = 2;
   /// In a population, which then takes about 200 MB. A run that would have more stirs more instead.

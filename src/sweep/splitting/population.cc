@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "sweep/splitting/policy.h"
+
 namespace seamgrid::splitting {
 
 Population::Population(const FaultProcess& process, Judge& judge, Dice& dice, double heat, uint64_t tries,
@@ -37,11 +39,31 @@ void Population::remove_faults(double share, Faults& faults) {
   }
 }
 
+double Population::cool_to(double heat) {
+  if (shots_.empty()) return 0;
+  return (heat_ - heat) * process_.mean() < Policy::kMostReweighedFaults ? reweigh_to(heat) : thin_to(heat);
+}
+
+// The weights swing with the number of harmless faults. But no shot is lost by chance, so where those are
+// few, a scarce way of failing lasts until it matters.
+double Population::reweigh_to(double heat) {
+  const double if_empty = std::exp((heat_ - heat) * process_.mean()) / static_cast<double>(shots_.size());
+  double sum = 0;
+  weights_.clear();
+  for (const Faults& shot : shots_)
+    sum += weights_.emplace_back(if_empty * std::pow(heat / heat_, shot.size()));
+  heat_ = heat;
+  trials_.resize(shots_.size());
+  std::swap(trials_, shots_);
+  resample();
+  return std::min(sum, 1.0);
+}
+
 // A hot shot is a cool one with some more faults. Taking faults out of hot shots that fail gives each cool
 // one in proportion to its own chance, times the chance q that it would still fail with more. So it is
 // weighed by the tries that it takes to find such faults, which are 1/q on average. Harmless faults play no
 // part.
-double Population::cool_to(double heat) {
+double Population::thin_to(double heat) {
   const PoissonTable more((heat_ - heat) * process_.mean());
   for (Faults& shot : shots_) remove_faults(1 - heat / heat_, shot);
   heat_ = heat;
@@ -50,7 +72,7 @@ double Population::cool_to(double heat) {
     if (fails) open.push_back(i);
     ++i;
   }
-  const double each = 1 / static_cast<double>(std::max<size_t>(shots_.size(), 1));
+  const double each = 1 / static_cast<double>(shots_.size());
   const double survived = each * static_cast<double>(open.size());
   weights_.assign(shots_.size(), 0);
   trials_.resize(shots_.size());

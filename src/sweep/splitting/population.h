@@ -19,12 +19,14 @@ class Population {
   double chance() const { return chance_; }
   const std::vector<Faults>& shots() const { return shots_; }
 
-  /// Returns the share of the shots that still failed with so many fewer faults.
+  /// Returns about the share of the shots that still fail with so many fewer faults.
   double cool_to(double heat);
   /// Draws this share of each shot's faults afresh, and keeps the change if the shot still fails.
   void stir(double share);
 
  private:
+  double reweigh_to(double heat);
+  double thin_to(double heat);
   void add_faults(const PoissonTable& count, Faults& faults);
   void remove_faults(double share, Faults& faults);
   /// Makes the population of `trials_`, each as often on average as its weight says.

@@ -61,7 +61,7 @@ TEST(Splitting, GivesTheExactSumOfARepetitionCodeUnderEveryRule) {
   for (const Rule rule : kRules) {
     const double truth = exact_rate(7, 7e-5, rule);
     ASSERT_LT(truth, 1e-14);
-    expect_near(split({"", source_of(repetition_code(7, 7e-5), rule), 0.05}).tallies[0], truth);
+    expect_near(split({"", source_of(repetition_code(7, 7e-5), rule), 0.1}).tallies[0], truth);
   }
 }
 
