@@ -16,7 +16,8 @@ import seamgrid
 from harness import wait_until
 from seamgrid._exact_text import exact_text
 from seamgrid.circuits import error_model, modular_memory
-from sweeping import Sweep
+from seamgrid.sinter import SinterDecoder
+from sweeping import SMALL, Sweep
 from test_tutorials import blocks
 
 CIRCUIT = modular_memory(distance=3, rounds=3, p_bulk=0.003, p_seam=0.1)
@@ -111,6 +112,42 @@ def test_a_job_counts_what_a_sweep_does(cluster_file: Path) -> None:
         endless.wait()
     job.delete()
     endless.delete()
+
+
+def test_decoders_get_the_same_shots_and_copies_never_disagree(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("seamgrid._versus._LEAST_SECONDS", 1e-9)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: {0, 1})
+    mask = np.packbits(np.arange(CIRCUIT.num_detectors) == 20, bitorder="little")
+    copies = {"copy": SinterDecoder(rule="correlated"), "plain copy": SinterDecoder(rule="plain")}
+    first, *others = seamgrid.collect(
+        [sinter.Task(circuit=CIRCUIT, postselection_mask=mask)],
+        decoders=["correlated", "correlated", "plain", "pymatching", *copies],
+        custom_decoders=copies,
+        max_errors=1000,
+        seed=1,
+    )
+
+    def only(name: str) -> list[int]:
+        return [first.custom_counts[f"versus:{name}:only_{side}"] for side in ("this", "other")]
+
+    assert [(row.shots, row.discards) for row in others] == [(first.shots, first.discards)] * 5
+    assert only("copy") == only("seamgrid-correlated-2") == [0, 0]
+    assert only("plain copy") == only("seamgrid-plain-2") != [0, 0]
+    assert 0 < min(only("pymatching")) < 500
+    assert all(row.errors == 1000 - only(row.decoder)[0] + only(row.decoder)[1] for row in others)
+
+
+def test_a_comparison_is_kept_extended_and_the_same_in_a_job(cluster_file: Path, tmp_path: Path) -> None:
+    entry = {**SMALL, "compare_with": "plain"}
+    sweep = Sweep(tmp_path, {**entry, "max_errors": 300}, seed=1)
+    sweep.run(None, "--plots=false")
+    job = seamgrid.Cluster(cluster_file).submit(sweep.workload)
+    assert job.wait().stats()[0].custom_counts == sweep.stats()[0].custom_counts
+    job.delete()
+    sweep = Sweep(tmp_path, {**entry, "max_errors": 500})
+    versus = sweep.run(None, "--plots=false")["points"][0]["versus"]["seamgrid-plain-2"]
+    assert (versus["shots"], versus["both"] + versus["only_this"]) == (sweep.shots(), 500)
+    assert f"{versus['only_this']} : {versus['only_other']} seamgrid-plain-2" in sweep.printed
 
 
 def test_the_manuals_examples_run(cluster_file: Path) -> None:

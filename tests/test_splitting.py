@@ -167,3 +167,12 @@ def test_what_cant_be_split_is_refused(keys: dict[str, object], complaint: str, 
     result = seamgrid("sweep", Sweep(tmp_path, {**QUIET, **SPLIT, **keys}).workload, "--check", check=False)
     assert result.returncode == 1
     assert complaint in result.stderr
+
+
+def test_check_gives_times_and_names_a_point_that_would_never_end(tmp_path: Path) -> None:
+    (tmp_path / "quiet.dem").write_text(repetition_code(15, 1e-4))
+    (tmp_path / "noisy.dem").write_text(repetition_code(3, 0.1))
+    sweep = Sweep(tmp_path, {"dem": "*.dem", "max_errors": 100}, {**QUIET, **SPLIT})
+    said = seamgrid("sweep", sweep.workload, "--check").stderr
+    for words in ("never  file=quiet.dem", " s  file=noisy.dem", " s  basis=Z", "1 point would not end"):
+        assert words in said

@@ -61,6 +61,16 @@ def test_your_own_circuits(tmp_path: Path) -> None:
     assert (folder / "results/analysis/against_discards.pdf").exists()
 
 
+def test_the_distance_for_a_low_rate(tmp_path: Path) -> None:
+    _, *cells = blocks("tutorials/teraquop.md", "python")
+    small = "TARGET = 1e-6\nP_BULK = 5e-5\nDISTANCES = {5e-4: [3, 5], 1.2e-3: [3, 5]}\n"
+    check = "assert all(3 < a < b < c < 5 for a, b, c in zip(low, needed, high)) and needed[0] < needed[1]"
+    (tmp_path / "notebook.py").write_text("".join([small, *cells, check]))
+    fits = json.loads(run("python notebook.py; seamgrid analyze results --json", tmp_path))["suppression"]
+    assert [fit["needed_distances"][0]["measured"] for fit in fits] == [True, True]
+    assert (tmp_path / "distance.png").exists()
+
+
 def test_examples_never_replace_a_users_files(tmp_path: Path) -> None:
     (tmp_path / "demo.toml").write_text("mine")
     seamgrid("examples", tmp_path)

@@ -1,12 +1,13 @@
 """Turns sinter's tasks into a workload and its files."""
 
+import copy
 import hashlib
 import json
 import os
 import re
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,8 @@ class Workload:
     file: Path
     # By the name of each task's circuit, in the tasks' order. Empty for a user's own workload.
     metadata: dict[str, Any]
+    # By the same, for the tasks that name no decoder: the task with that file, and its entry as a workload.
+    open_tasks: dict[str, tuple[sinter.Task, str]] = field(default_factory=dict)
 
 
 def rule_of(decoder: str) -> str | None:
@@ -112,8 +115,14 @@ def _entry(task: sinter.Task, decoders: list[str], keys: dict[str, Any]) -> dict
     names = decoders if task.decoder is None else [task.decoder]
     for name in names:
         if rule_of(name) is None:
-            raise Error(f"the decoder {name!r} is none of Seamgrid's rules: {', '.join(RULES)}")
-    return entry | {"rule": [rule_of(name) for name in names] or None}
+            raise Error(
+                f"the decoder {name!r} is none of Seamgrid's rules: {', '.join(RULES)}. Only `collect` takes "
+                "others, in `decoders` beside one of those"
+            )
+    rules = [rule_of(name) for name in names]
+    if keys.get("estimator") == "splitting" or _set_bits(task.postselected_observables_mask):
+        return entry | {"rule": rules or None}
+    return entry | {"rule": rules[:1] or None, "compare_with": rules[1:] or None}
 
 
 def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **keys: Any) -> Workload:
@@ -123,7 +132,7 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
         if given := [key for key, value in {**keys, "decoders": names or None}.items() if value is not None]:
             raise Error(f"{given[0]} is for tasks; a workload's entries have their own")
         return Workload(Path(work).absolute(), {})
-    tasks = [work] if isinstance(work, sinter.Task) else list(work)
+    tasks: list[sinter.Task] = [work] if isinstance(work, sinter.Task) else list(work)
     if not tasks:
         raise Error("there are no tasks")
     experiments = [_Experiment.of(task) for task in tasks]
@@ -144,9 +153,11 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
         if experiment.dem is not None:
             entry["decoder_dem"] = f"{experiment.own_name}.dem"
             (folder / entry["decoder_dem"]).write_text(experiment.dem, encoding="utf-8")
-        lines += [
-            "[[streams]]",
-            *(f"{key} = {_toml(value)}" for key, value in entry.items() if value is not None),
-        ]
+        values = (f"{key} = {_toml(value)}\n" for key, value in entry.items() if value is not None)
+        lines.append("[[streams]]\n" + "".join(values))
+        if task.decoder is None:
+            on_file = copy.copy(task)
+            on_file.circuit, on_file.circuit_path = None, folder / name
+            workload.open_tasks[name] = (on_file, lines[-1])
     workload.file.write_text("\n".join(lines) + "\n", encoding="utf-8")
     return workload

@@ -4,19 +4,24 @@ import json
 import os
 import tempfile
 import warnings
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from functools import reduce
 from operator import add
 from pathlib import Path
 from typing import Any, TypeVar
 
 import sinter
+import stim
 
+from seamgrid._core import Error
 from seamgrid._fits import Interval
 from seamgrid._program import run_program
 from seamgrid._sources import read_source
-from seamgrid._tasks import Work, write_workload
+from seamgrid._tasks import Work, Workload, rule_of, write_workload
+from seamgrid._versus import rows_of_rivals, with_others
+from seamgrid.sinter import SinterDecoder
 
 __all__ = ["Estimate", "Job", "collect", "estimate"]
 
@@ -46,21 +51,16 @@ def _of_tasks(results: Iterable[tuple[Result, Any]], tasks: _TaskMetadata) -> li
     return [(result, tasks[file]) for result, file in ours]
 
 
-def _stats(out: Path, tasks: _TaskMetadata) -> list[sinter.TaskStats]:
-    rows = sorted((reduce(add, rows) for rows in read_source(out).rows.values()), key=lambda row: row.decoder)
-    return [
-        sinter.TaskStats(
-            row.strong_id,
-            row.decoder,
-            metadata,
-            row.shots,
-            row.errors,
-            row.discards,
-            row.seconds,
-            row.custom_counts,
-        )
-        for row, metadata in _of_tasks(((row, row.json_metadata) for row in rows), tasks)
-    ]
+def _rows(out: Path) -> list[sinter.TaskStats]:
+    return sorted((reduce(add, rows) for rows in read_source(out).rows.values()), key=lambda row: row.decoder)
+
+
+def _stats(rows: list[sinter.TaskStats], tasks: _TaskMetadata) -> list[sinter.TaskStats]:
+    stats = []
+    for row, metadata in _of_tasks(((row, row.json_metadata) for row in rows), tasks):
+        own = replace(row, json_metadata=metadata)
+        stats += [own, *rows_of_rivals(own)]
+    return stats
 
 
 def _estimates(out: Path, tasks: _TaskMetadata) -> list[Estimate]:
@@ -73,20 +73,46 @@ def _estimates(out: Path, tasks: _TaskMetadata) -> list[Estimate]:
     return estimates
 
 
-def _sweep(
-    read: Callable[[Path, _TaskMetadata], Result],
-    tasks: Work,
-    keys: dict[str, Any],
-    out: str | os.PathLike[str] | None,
-    **options: Any,
-) -> Result:
+@contextmanager
+def _written(tasks: Work, **keys: Any) -> Iterator[tuple[Workload, Path]]:
+    """Their workload, and a place for results that nobody keeps."""
     with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
-        workload = write_workload(tasks, Path(folder), **keys)
-        results = Path(folder, "results") if out is None else Path(out).absolute()
-        run_program("sweep", workload.file, out=results, plots=out is not None, **options)
-        if json.loads((results / "report.json").read_bytes())["interrupted"]:
-            warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
-        return read(results, workload.metadata)
+        yield write_workload(tasks, Path(folder), **keys), Path(folder, "results")
+
+
+def _sweep(workload: Workload, out: Path, **options: Any) -> Any:
+    """Returns the report."""
+    run_program("sweep", workload.file, out=out, **options)
+    report = json.loads((out / "report.json").read_bytes())
+    if report["interrupted"]:
+        warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
+    return report
+
+
+def _other_decoders(names: list[str], custom: Mapping[str, sinter.Decoder]) -> dict[str, sinter.Decoder]:
+    known = {**sinter.BUILT_IN_DECODERS, **custom}
+    others = [name for name in names if rule_of(name) is None]
+    if unknown := set(others) - set(known):
+        raise Error(f"the decoder {min(unknown)!r} is no rule, none of sinter's, and not in custom_decoders")
+    if others and others == names:
+        raise Error("other decoders get the shots of one of Seamgrid's rules; add one, such as 'correlated'")
+    # One that isn't installed should say so before the sweep, and not after it.
+    for name in others:
+        known[name].compile_decoder_for_dem(dem=stim.DetectorErrorModel("error(0.1) D0 L0"))
+    return {name: known[name] for name in others}
+
+
+def _with_others(
+    row: sinter.TaskStats, workload: Workload, seed: int, others: Mapping[str, sinter.Decoder]
+) -> sinter.TaskStats:
+    if not others or row.json_metadata["file"] not in workload.open_tasks:
+        return row
+    task, entry = workload.open_tasks[row.json_metadata["file"]]
+    alone = workload.file.with_name("alone.toml")
+    alone.write_text(entry, encoding="utf-8")
+    return with_others(
+        row, task, alone, seed, {row.decoder: SinterDecoder(rule=rule_of(row.decoder)), **others}
+    )
 
 
 def collect(
@@ -96,6 +122,7 @@ def collect(
     max_errors: int | None = None,
     max_relative_error: float | None = None,
     decoders: Iterable[str] | None = None,
+    custom_decoders: Mapping[str, sinter.Decoder] | None = None,
     seconds: float | None = None,
     seed: int | None = None,
     out: str | os.PathLike[str] | None = None,
@@ -107,17 +134,44 @@ def collect(
         tasks: `sinter.Task`s, or the path of a workload. A task's own error model, postselection, decoder,
             `max_shots` and `max_errors` hold.
         max_relative_error: Stops a task once one standard error is this share of its rate.
-        decoders: Rules, such as "plain" or "seamgrid-plain-2", for the tasks that name no decoder.
+        decoders: Rules, such as "plain" or "seamgrid-plain-2", and sinter's or custom ones, for the tasks
+            that name no decoder. All get the same shots, and the first rule's errors decide when to stop.
         seconds: Stops all tasks after this long.
         out: Keeps the results in this directory, with their plots. Those that are there are extended.
     """
-    keys = {
-        "max_shots": max_shots,
-        "max_errors": max_errors,
-        "max_relative_error": max_relative_error,
-        "decoders": decoders,
-    }
-    return _sweep(_stats, tasks, keys, out, seconds=seconds, seed=seed, print_progress=print_progress)
+    names = [decoders] if isinstance(decoders, str) else list(decoders or ())
+    others = _other_decoders(names, custom_decoders or {})
+    if others and out is not None:
+        raise Error(f"`out` can't keep the counts of {min(others)}; leave one of the two out")
+    keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
+    with _written(tasks, decoders=[name for name in names if name not in others], **keys) as (
+        workload,
+        spare,
+    ):
+        if others and any(
+            task.postselected_observables_mask is not None for task, _ in workload.open_tasks.values()
+        ):
+            raise Error(
+                "decoders can't be compared with postselected observables: each would discard other shots"
+            )
+        results = spare if out is None else Path(out)
+        report = _sweep(
+            workload,
+            results,
+            plots=out is not None,
+            seconds=seconds,
+            seed=seed,
+            print_progress=print_progress,
+        )
+        rows = _rows(results)
+        try:
+            for i, row in enumerate(rows):
+                rows[i] = _with_others(row, workload, report["seed"], others)
+        except KeyboardInterrupt:
+            warnings.warn(
+                "the other decoders were interrupted, so some tasks lack their counts", stacklevel=2
+            )
+        return _stats(rows, workload.metadata)
 
 
 def estimate(
@@ -133,7 +187,17 @@ def estimate(
     """As `collect`, but by splitting (docs/splitting.md), for rates that are too low to count."""
     estimator = None if isinstance(tasks, str | os.PathLike) else "splitting"
     keys = {"estimator": estimator, "max_relative_error": max_relative_error, "decoders": decoders}
-    return _sweep(_estimates, tasks, keys, out, seconds=seconds, seed=seed, print_progress=print_progress)
+    with _written(tasks, **keys) as (workload, spare):
+        results = spare if out is None else Path(out)
+        _sweep(
+            workload,
+            results,
+            plots=out is not None,
+            seconds=seconds,
+            seed=seed,
+            print_progress=print_progress,
+        )
+        return _estimates(results, workload.metadata)
 
 
 class Job:
@@ -151,8 +215,7 @@ class Job:
     def _submit(
         cluster_file: Path, tasks: Work, seconds: float | None, seed: int | None, **keys: Any
     ) -> "Job":
-        with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
-            workload = write_workload(tasks, Path(folder), **keys)
+        with _written(tasks, **keys) as (workload, _):
             printed = run_program("submit", workload.file, cluster=cluster_file, seconds=seconds, seed=seed)
         return Job(cluster_file, printed.split()[-1], workload.metadata)
 
@@ -175,7 +238,7 @@ class Job:
 
     def stats(self) -> list[sinter.TaskStats]:
         """The counts so far."""
-        return self._read(_stats)
+        return self._read(lambda out, tasks: _stats(_rows(out), tasks))
 
     def estimates(self) -> list[Estimate]:
         """What splitting has given so far."""

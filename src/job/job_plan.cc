@@ -90,6 +90,7 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
     const StreamEntry& entry = stored.entry;
     streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
     if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
+        !std::ranges::all_of(entry.compare_with, [](Rule rule) { return has_rule(kRuleVersion, rule); }) ||
         !has_sound_clock(entry) || (suits_no_stream(entry) && !stored.unlogged) ||
         !(entry.max_relative_error >= 0) ||
         (stored.unlogged && (stored.shot_length == kEndless || !(stored.shot_work >= 1))))

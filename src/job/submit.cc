@@ -108,7 +108,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
   run.room = plan.room(owner, plan.sizes);
   if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
-    throw Error("some nodes are too old to split or postselect; upgrade them all, or use `seamgrid sweep`");
+    throw Error(
+        "some nodes are too old to split, postselect or compare rules; upgrade them all, or use `seamgrid "
+        "sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster(), caller, run);

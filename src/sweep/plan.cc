@@ -127,6 +127,13 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     if (each.entry.gaps) with_gaps.insert(each.point.strong_id);
   }
   for (PreparedEntry& each : prepared) each.entry.gaps = with_gaps.contains(each.point.strong_id);
+  std::map<std::string, std::set<Rule>> rivals;  // Likewise.
+  for (const PreparedEntry& each : prepared)
+    rivals[each.point.strong_id].insert(each.entry.compare_with.begin(), each.entry.compare_with.end());
+  for (PreparedEntry& each : prepared) {
+    const std::set<Rule>& all = rivals.at(each.point.strong_id);
+    each.entry.compare_with.assign(all.begin(), all.end());
+  }
   // Default windows always fit, so only the others' tables need to be built.
   parallel_for(prepared.size(), usable_cores(), [&](size_t i) {
     const auto& [entry, device, shot_length, point] = prepared[i];

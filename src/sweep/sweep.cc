@@ -10,6 +10,7 @@
 #include "base/printable.h"
 #include "base/random.h"
 #include "sweep/cluster_limits.h"
+#include "sweep/forecast.h"
 #include "sweep/plan.h"
 #include "sweep/python.h"
 #include "sweep/results/display.h"
@@ -132,9 +133,10 @@ void check_sweep(const SweepOptions& options) {
   if (!options.cluster_file.empty()) read_cluster_file(options.cluster_file);
   ModelCache cache;
   const bool has_cluster = !options.cluster_file.empty();
-  check_cluster_limits(choose_paths(prepare(workload, cache, has_cluster), has_cluster).logged,
-                       workload.seconds, options.cluster_file);
-  StatusLine().say("The workload can run, and its models are ready.");
+  const EntriesByPath paths = choose_paths(prepare(workload, cache, has_cluster), has_cluster);
+  check_cluster_limits(paths.logged, workload.seconds, options.cluster_file);
+  const std::string times = forecast(paths.unlogged, workload.seconds);
+  StatusLine().say(times + "The workload can run, and its models are ready.");
 }
 
 bool run_sweep(const SweepOptions& options) {

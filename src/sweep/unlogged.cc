@@ -42,7 +42,8 @@ bool needs_log(const PreparedEntry& prepared) {
 }
 
 bool suits_no_stream(const StreamEntry& entry) {
-  return entry.estimator != Estimator::kCounting || !entry.postselection.empty();
+  return entry.estimator != Estimator::kCounting || !entry.postselection.empty() ||
+         !entry.compare_with.empty();
 }
 
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster) {
@@ -53,10 +54,10 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
           "splitting needs shots that end, with at most {} defects and rounds; give them fewer rounds",
           short_count(kMostShotWork));
     }
-    const bool is_postselected = !entry.entry.postselection.empty();
-    if (is_postselected && needs_log(entry)) {
+    if (suits_no_stream(entry.entry) && needs_log(entry)) {
       throw Error(
-          "streams can't postselect; leave out `rate`, `logged` and the times, and give shots at most {} "
+          "streams can't postselect or compare rules; leave out `rate`, `logged` and the times, and give "
+          "shots at most {} "
           "defects and rounds",
           short_count(kMostShotWork));
     }
@@ -76,7 +77,8 @@ ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
           shot_length,
           run.noise_key(point.strong_id, 0),
           entry.gaps ? std::make_shared<SharedGapGraph>() : nullptr,
-          entry.postselection};
+          entry.postselection,
+          entry.compare_with};
 }
 
 std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {

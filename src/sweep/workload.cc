@@ -296,7 +296,7 @@ void read_estimator(const TomlTable& table, StreamEntry& entry) {
       value->fail("can't go with splitting, which counts no shots; stop it by `max_relative_error`");
   }
   for (const char* key : {"rate", "start_s", "stop_s", "consumer_stall", "logged", "gaps",
-                          "postselected_detectors", "postselected_observables"}) {
+                          "postselected_detectors", "postselected_observables", "compare_with"}) {
     if (const auto value = table.find(key))
       value->fail("can't go with splitting, which has no streams and counts no shots");
   }
@@ -307,6 +307,13 @@ std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder
   read_estimator(table, entries[0]);
   entries[0].postselection = {read_numbers(table, "postselected_detectors"),
                               read_numbers(table, "postselected_observables")};
+  if (const auto others = table.find("compare_with")) {
+    if (table.find("postselected_observables"))
+      others->fail("can't go with `postselected_observables`, for which each rule would discard other shots");
+    std::set<Rule> rules;
+    for (const TomlValue& value : choices(*others)) rules.insert(parse_text(value, parse_rule));
+    entries[0].compare_with.assign(rules.begin(), rules.end());
+  }
   if (const auto dem = table.find("decoder_dem"); dem && !table.find("circuit"))
     dem->fail("needs a `circuit`, from which the noise is drawn");
   if (table.find("circuit") || table.find("dem")) {
@@ -377,7 +384,8 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "decoder_dem",
                                          "postselected_detectors",
                                          "postselected_observables",
-                                         "low_latency"});
+                                         "low_latency",
+                                         "compare_with"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

@@ -75,11 +75,12 @@ struct StreamEntry {
   Estimator estimator = Estimator::kCounting;
   double max_relative_error = 0;  ///< At which splitting stops, or 0. For counting it is in `stop_rules`.
   Postselection postselection;
-  bool low_latency = false;  ///< As in `StreamOptions`.
+  bool low_latency = false;        ///< As in `StreamOptions`.
+  std::vector<Rule> compare_with;  ///< These decode the same shots too. Sorted, without repeats.
   // A job's plan stores these.
   SG_FIELDS(user, count, source, file_label, stated_rounds, metadata, rule, windows.core, windows.buffer,
             rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall, gaps, estimator,
-            max_relative_error, postselection, low_latency)
+            max_relative_error, postselection, low_latency, compare_with)
 };
 
 /// A workload file, with its lists multiplied out and the command line's changes made.

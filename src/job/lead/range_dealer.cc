@@ -157,7 +157,8 @@ std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::strin
       const auto weight = weights.find(entry.first);
       return had_by_user_[entry.first] / (weight != weights.end() ? weight->second : 1);
     });
-    Point* const point = std::ranges::min(user->second, {}, &Point::had);
+    Point* const point = std::ranges::min(user->second, {},
+                                          [](const Point* each) { return each->had / each->leased.worth(); });
     const RangeLease& lease = leases.emplace_back(point->leased.deal(now));
     const double seconds = static_cast<double>(lease.shots) * point->leased.seconds_per_shot();
     node.held[{{lease.run, lease.point}, lease.first}] = {now, seconds};

@@ -17,6 +17,7 @@ class LeasedPoint {
   RangeCount count() const { return {prefix_.count(), effort_, failure_}; }
   bool is_done() const { return prefix_.is_done() || !failure_.empty(); }
   double shots_left() const { return prefix_.shots_left(); }
+  double worth() const { return prefix_.worth(); }
   double seconds_per_shot() const;
 
   bool wants_lease(Time now) const;
@@ -55,7 +56,7 @@ class LeasedPoint {
 };
 
 /// Shares the generators' free cores among the unlogged points of all running jobs: among their users by
-/// weight, and equally among each user's points. It has no clock or socket of its own.
+/// weight, and among each user's points by `worth_of_more_shots`. It has no clock or socket of its own.
 class RangeDealer {
  public:
   /// It leaves out the points that have streams, and leaves those that are split to `splits`.

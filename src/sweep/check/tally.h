@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <map>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "sweep/check/gap_counts.h"
@@ -11,6 +14,10 @@ namespace seamgrid {
 
 /// Errors are counted for each observable in models with up to this many. A cursor's state must hold them.
 constexpr uint32_t kMaxCountedObservables = 256;
+
+/// Shots that another decoder got too; those that both got wrong; and those that only one did.
+using Rivalry = std::array<uint64_t, 4>;
+constexpr std::array<std::string_view, 4> kRivalryParts{"shots", "both", "only_this", "only_other"};
 
 /// Complete shots, counted as sinter counts them.
 struct Tally {
@@ -24,7 +31,9 @@ struct Tally {
   /// By `gap_bin`, for the shots that were asked for their gaps and not discarded. Empty bins at the end are
   /// left out.
   std::vector<GapCount> by_gap;
-  SG_FIELDS(shots, errors, discards, seconds, observable_errors, by_gap)
+  /// By the other decoder's name. Only unlogged points have any. Those that are all 0 are left out.
+  std::map<std::string, Rivalry> versus;
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors, by_gap, versus)
   bool operator==(const Tally&) const = default;
 
   void add_observable_errors(size_t observable, uint64_t count) {
@@ -38,6 +47,12 @@ struct Tally {
     by_gap.resize(std::max(by_gap.size(), bin + 1));
     by_gap[bin].shots += count.shots;
     by_gap[bin].errors += count.errors;
+  }
+
+  void add_rivalry(const std::string& decoder, const Rivalry& counts) {
+    for (size_t i = 0; i < counts.size(); ++i) {
+      if (counts[i] != 0) versus[decoder][i] += counts[i];
+    }
   }
 
   /// Of a shot in which a model's `observables` that have a bit in `mistakes` were predicted wrongly.
@@ -55,6 +70,7 @@ struct Tally {
     for (size_t i = 0; i < other.observable_errors.size(); ++i)
       add_observable_errors(i, other.observable_errors[i]);
     for (size_t bin = 0; bin < other.by_gap.size(); ++bin) add_to_gap_bin(bin, other.by_gap[bin]);
+    for (const auto& [decoder, counts] : other.versus) add_rivalry(decoder, counts);
     return *this;
   }
 
@@ -71,6 +87,11 @@ struct Tally {
       const GapCount then = bin < before.by_gap.size() ? before.by_gap[bin] : GapCount{};
       gained.add_to_gap_bin(bin,
                             {gain(by_gap[bin].shots, then.shots), gain(by_gap[bin].errors, then.errors)});
+    }
+    for (const auto& [decoder, now] : versus) {
+      Rivalry counts = before.versus.contains(decoder) ? before.versus.at(decoder) : Rivalry{};
+      std::ranges::transform(now, counts, counts.begin(), gain);
+      gained.add_rivalry(decoder, counts);
     }
     return gained;
   }

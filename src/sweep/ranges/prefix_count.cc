@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sweep/ranges/narrowing.h"
+#include "sweep/results/point.h"
+
 namespace seamgrid {
 
 PrefixCount::PrefixCount(const ShotSource& source, std::vector<StopRules> rules, const Tally& earlier,
                          size_t kept_failed_shots)
-    : source_(source), rules_(std::move(rules)), kept_failed_shots_(kept_failed_shots) {
+    : source_(source),
+      rules_(std::move(rules)),
+      kept_failed_shots_(kept_failed_shots),
+      earlier_errors_(earlier.errors) {
   for (auto& [max_shots, max_errors] : rules_) {
     if (max_shots) *max_shots -= std::min(*max_shots, earlier.shots);
     if (max_errors) *max_errors -= std::min(*max_errors, earlier.errors);
@@ -21,6 +27,8 @@ uint64_t PrefixCount::end() const {
   }
   return end;
 }
+
+double PrefixCount::worth() const { return worth_of_more_shots(earlier_errors_ + count_.errors); }
 
 double PrefixCount::shots_left() const {
   const auto shots = static_cast<double>(count_.shots);
@@ -61,12 +69,29 @@ void PrefixCount::count_range(const RangeOutcome& outcome) {
       count_.failed_shots.push_back(source_.start_of(outcome.failed[i]));
   }
   count_.shots = std::min(outcome.range.first + outcome.range.shots, end());
-  count_.discards += std::ranges::lower_bound(outcome.discarded, count_.shots) - outcome.discarded.begin();
+  const uint64_t discards =
+      std::ranges::lower_bound(outcome.discarded, count_.shots) - outcome.discarded.begin();
+  count_.discards += discards;
+  count_rivals(outcome, count_.shots - outcome.range.first - discards);
   for (uint64_t i = 0, shot = outcome.range.first; i < outcome.least_gaps.size() && shot < count_.shots;
        ++i, ++shot) {
     if (std::ranges::binary_search(outcome.discarded, shot)) continue;
     count_.add_to_gap_bin(gap_bin(outcome.least_gaps[i]),
                           {1, std::ranges::binary_search(outcome.failed, shot) ? 1U : 0U});
+  }
+}
+
+void PrefixCount::count_rivals(const RangeOutcome& outcome, uint64_t kept) {
+  const auto counted = [&](const std::vector<uint64_t>& shots) {
+    return std::span(shots.begin(), std::ranges::lower_bound(shots, count_.shots));
+  };
+  const std::span ours = counted(outcome.failed);
+  for (size_t i = 0; i < outcome.rivals_failed.size(); ++i) {
+    const std::span theirs = counted(outcome.rivals_failed[i]);
+    const uint64_t both =
+        std::ranges::count_if(theirs, [&](uint64_t shot) { return std::ranges::binary_search(ours, shot); });
+    count_.add_rivalry(decoder_name(source_.rivals.at(i)),
+                       {kept, both, ours.size() - both, theirs.size() - both});
   }
 }
 

@@ -24,6 +24,8 @@ class PrefixCount {
   double shots_left() const;
   /// How many more errors meet the next rule that is still unmet, if any has `max_errors`.
   std::optional<uint64_t> errors_left() const;
+  /// See `worth_of_more_shots`.
+  double worth() const;
   const StreamCount& count() const { return count_; }
 
   /// Ranges may come in any order, and must not overlap.
@@ -35,10 +37,13 @@ class PrefixCount {
  private:
   /// Of a range that starts where the count ends.
   void count_range(const RangeOutcome& outcome);
+  /// Of that range's shots that were counted, which are `kept` without the discarded.
+  void count_rivals(const RangeOutcome& outcome, uint64_t kept);
 
   ShotSource source_;
   std::vector<StopRules> rules_;  ///< Less what earlier runs have counted.
   size_t kept_failed_shots_;
+  uint64_t earlier_errors_;
   StreamCount count_;
   std::map<uint64_t, RangeOutcome> waiting_;  ///< By first shot. Invariant: all are above `count_.shots`.
 };

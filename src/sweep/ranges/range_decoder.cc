@@ -17,6 +17,7 @@ RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
       predicted_(together_ * words_) {
   if (source.gap_graph)
     gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
+  for (const Rule rival : source.rivals) rivals_.emplace_back(tables, rival);
   const auto first_of = [&](Round round) { return tables.model().first_detector(round, source.shot_length); };
   for (Round round = 0; const uint64_t detector : source.postselection.detectors) {
     while (round < source.shot_length && first_of(round + 1) <= detector) ++round;
@@ -93,8 +94,28 @@ RangeOutcome RangeDecoder::decode(ShotRange range) {
         outcome.mistakes.insert(outcome.mistakes.end(), predicted.begin(), predicted.end());
       }
     }
+    decode_by_rivals({first, shots}, outcome);
   }
   return outcome;
+}
+
+void RangeDecoder::decode_by_rivals(ShotRange drawn, RangeOutcome& outcome) {
+  const Round length = source_.shot_length;
+  const std::span all = std::span(predicted_).first(drawn.shots * words_);
+  outcome.rivals_failed.resize(rivals_.size());
+  for (size_t i = 0; i < rivals_.size(); ++i) {
+    const bool all_predicted = drawn.shots > 1 && rivals_[i].predict_together(length, sample_.defects, all);
+    for (uint64_t shot = 0; shot < drawn.shots; ++shot) {
+      const std::span predicted = all.subspan(shot * words_, words_);
+      const RoundsView defects = RoundsView(sample_.defects).slice(shot * length, length);
+      const bool is_explained = all_predicted || rivals_[i].predict(length, defects, predicted);
+      if ((is_explained && !find_mistakes(shot, predicted)) ||
+          std::ranges::binary_search(outcome.discarded, drawn.first + shot))
+        continue;
+      outcome.rivals_failed[i].push_back(drawn.first + shot);
+      outcome.unexplained += !is_explained;
+    }
+  }
 }
 
 Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uint64_t random,

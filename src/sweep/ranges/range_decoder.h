@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "decode/shot_decoder.h"
@@ -17,6 +18,7 @@ struct ShotSource {
   NoiseKey key;
   std::shared_ptr<SharedGapGraph> gap_graph;  ///< Null unless the shots are counted by their gaps.
   Postselection postselection;
+  std::vector<Rule> rivals;  ///< They decode the same shots.
 
   Position start_of(uint64_t shot) const { return {shot * shot_length, shot, 0}; }
 };
@@ -35,6 +37,7 @@ struct RangeOutcome {
   uint64_t defects = 0;
   std::vector<Gap> least_gaps;  ///< By shot, if the source asks.
   uint64_t unexplained = 0;     ///< Shots that got no correction that cancels their syndrome.
+  std::vector<std::vector<uint64_t>> rivals_failed;  ///< By the source's rival, as `failed`.
 };
 
 /// How one segment compared with the reference decoder's.
@@ -61,11 +64,14 @@ class RangeDecoder {
   void draw(ShotRange range);
   /// Adds what the errors of a shot in `sample_` flipped to its predicted observables. True if any are left.
   bool find_mistakes(uint64_t shot_in_sample, std::span<uint64_t> predicted) const;
+  /// Of the shots in `sample_`, once the outcome has their discards.
+  void decode_by_rivals(ShotRange drawn, RangeOutcome& outcome);
   bool fires_postselected(RoundsView defects) const;
   bool has_postselected(std::span<const uint64_t> mistakes) const;
 
   const ShotSource& source_;
   ShotDecoder decoder_;
+  std::deque<ShotDecoder> rivals_;
   const size_t words_;
   const size_t together_;               ///< Shots that are drawn and decoded at once.
   std::vector<Bytes> is_postselected_;  ///< By round and detector, up to the last that is.

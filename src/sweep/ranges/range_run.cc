@@ -107,7 +107,7 @@ std::optional<RangeRun::Task> RangeRun::deal(Point* last) {
   const std::lock_guard lock(mutex_);
   const auto turn_of = [&](const Point& point) {
     const double lead = &point == last ? std::min(point.work_dealt() / 2, kLeadWork) : 0;
-    return point.wants_more() ? point.work_dealt() - lead : INFINITY;
+    return point.wants_more() ? (point.work_dealt() - lead) / point.prefix.worth() : INFINITY;
   };
   Point& point = *std::ranges::min_element(points_, {}, turn_of);
   if (!point.wants_more()) return std::nullopt;

@@ -38,7 +38,8 @@ struct RangeProgress {
   uint64_t shots() const;
 };
 
-/// Counts unlogged points on threads of its own, in ranges of shots. The unfinished points get equal work.
+/// Counts unlogged points on threads of its own, in ranges of shots. The unfinished points share them by
+/// `worth_of_more_shots`.
 class RangeRun {
  public:
   struct Options {

@@ -41,6 +41,17 @@ std::string rate_cell(const Json& point, const std::string& unit) {
                      point.at(key).get<double>(), point.at(key + "_low").get<double>(), high);
 }
 
+std::string versus_cell(const Json& point) {
+  std::string text;
+  const Json versus = point.value("versus", Json());
+  for (const auto& [decoder, counts] : versus.items()) {
+    if (!counts.contains("only_other")) continue;  // Earlier releases let a user's metadata have that key.
+    text += fmt::format("{}{} : {} {}", text.empty() ? "" : ", ", cell(counts.at("only_this")),
+                        cell(counts.at("only_other")), cell(decoder));
+  }
+  return text.empty() ? "-" : text;
+}
+
 /// Leaves out the columns that have nothing in them.
 std::string aligned(const std::vector<Row>& rows) {
   std::vector<std::string> lines(rows.size());
@@ -154,7 +165,7 @@ std::string points_table(const Json& points) {
   std::vector<Row> rows{keys};
   rows[0].insert(rows[0].end(),
                  {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
-  rows[0].emplace_back("time left");
+  rows[0].insert(rows[0].end(), {"only this wrong : only the other", "time left"});
   std::string notes;
   const auto count_cell = [](const Json& point, const char* key) {
     return is_estimated(point) ? "-" : cell(point.at(key));
@@ -165,6 +176,7 @@ std::string points_table(const Json& points) {
     const bool superseded = point.at("superseded");
     row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), count_cell(point, "shots"),
                            count_cell(point, "errors"), rate_cell(point, "shot"), rate_cell(point, "round")});
+    row.push_back(versus_cell(point));
     const Json left = point.value("seconds_left", Json(0));
     row.push_back(left.is_null() ? "unknown" : left == 0 ? "-" : short_time(left));
     if (superseded)

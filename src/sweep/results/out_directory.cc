@@ -111,8 +111,10 @@ nlohmann::ordered_json OutDirectory::read_runs() const {
 
 void OutDirectory::write_tallies_file(const std::string& name, const Tallies& tallies) const {
   nlohmann::json json = stored_form(tallies);
-  const auto is_estimated = [](const auto& point) { return point.second.is_estimated(); };
-  json["version"] = std::ranges::any_of(tallies.points, is_estimated) ? kEstimatesVersion : kTalliesVersion;
+  const auto is_new = [](const auto& point) {
+    return point.second.is_estimated() || !point.second.tally.versus.empty();
+  };
+  json["version"] = std::ranges::any_of(tallies.points, is_new) ? kEstimatesVersion : kTalliesVersion;
   write(name, json.dump() + '\n');
 }
 

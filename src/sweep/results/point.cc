@@ -99,6 +99,8 @@ SweepPoint SweepPoint::without_length() const {
   return point;
 }
 
+std::string decoder_name(Rule rule) { return fmt::format("seamgrid-{}-{}", rule_name(rule), kRuleVersion); }
+
 std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata) {
   nlohmann::json identity = nlohmann::json::parse(experiment);
   identity["metadata"] = metadata;
@@ -108,7 +110,7 @@ std::string strong_id_of(std::string_view experiment, const nlohmann::json& meta
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
   SweepPoint point{.rule = std::string(rule_name(entry.rule)),
                    .metadata = metadata_of(entry, device, model_id)};
-  point.decoder = fmt::format("{}-{}", point.unversioned_decoder(), kRuleVersion);
+  point.decoder = decoder_name(entry.rule);
   const std::string experiment = experiment_of(point.rule, device.noise_id, device.model, model_id);
   point.strong_id = strong_id_of(experiment, point.metadata);
   if (std::holds_alternative<StimFile>(entry.source)) {

@@ -38,6 +38,9 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   SweepPoint without_length() const;
 };
 
+/// Such as "seamgrid-plain-2".
+std::string decoder_name(Rule rule);
+
 std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata);
 
 /// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`.

@@ -140,6 +140,10 @@ Json points_json(const Tallies& tallies) {
     const bool has_none = rate.flag == ErrorRate::Flag::kTooFewRuns;
     add_estimate(row, "per_shot", has_none ? std::nullopt : std::optional(rate.per_shot));
     add_estimate(row, "per_round", rate.per_round);
+    for (const auto& [decoder, counts] : point->tally.versus) {
+      Json& rivalry = row["versus"][decoder];
+      for (size_t i = 0; i < counts.size(); ++i) rivalry[std::string(kRivalryParts[i])] = counts[i];
+    }
     if (!point->is_estimated()) continue;
     const SplitTally& split = point->split;
     row["splitting"] = {{"runs", split.runs},

@@ -93,6 +93,17 @@ std::optional<ShotLabel> label_of(std::string_view key, uint64_t shots) {
   return label;
 }
 
+constexpr std::string_view kVersus = "versus:";
+
+/// `key` is such as "seamgrid-plain-2:both".
+void read_rivalry(std::string_view key, uint64_t count, Tally& tally) {
+  const size_t colon = key.rfind(':');
+  Rivalry counts{};
+  for (size_t i = 0; i < counts.size(); ++i)
+    counts[i] = key.substr(colon + 1) == kRivalryParts[i] ? count : 0;
+  tally.add_rivalry(std::string(key.substr(0, colon)), counts);
+}
+
 bool read_counts(StatsRow& row) {
   if (row.counts.empty()) return true;
   const Json counts = python_json(row.counts);
@@ -104,6 +115,8 @@ bool read_counts(StatsRow& row) {
     if (std::optional<ShotLabel> label = label_of(key, count)) {
       if (count < label->to - label->from || count > row.unlabelled_shots()) return false;
       row.labels.push_back(std::move(*label));
+    } else if (key.starts_with(kVersus)) {
+      read_rivalry(std::string_view(key).substr(kVersus.size()), count, row.tally);
     } else if (uint32_t number = 0; !read_number(std::string_view(key).substr(1), number)) {
       continue;
     } else if (key[0] == 'L' && number < kMaxCountedObservables) {
@@ -153,6 +166,11 @@ StatsRow StatsRow::of(const SweepPoint& point, const Tally& tally, std::vector<S
     const auto [shots, errors] = tally.by_gap[bin];
     if (shots > errors) counts[fmt::format("C{}", least_gap_in(bin))] = shots - errors;
     if (errors > 0) counts[fmt::format("E{}", least_gap_in(bin))] = errors;
+  }
+  for (const auto& [decoder, rivalry] : tally.versus) {
+    for (size_t i = 0; i < rivalry.size(); ++i) {
+      if (rivalry[i] > 0) counts[fmt::format("{}{}:{}", kVersus, decoder, kRivalryParts[i])] = rivalry[i];
+    }
   }
   for (const auto& [run, from, to, shots] : labels)
     counts[fmt::format("run:{}:{}-{}", run, from, to)] = shots;

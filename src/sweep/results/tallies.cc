@@ -6,7 +6,27 @@
 namespace seamgrid {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GapCount, shots, errors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds, observable_errors, by_gap)
+
+void to_json(nlohmann::json& json, const Tally& tally) {
+  json = {{"shots", tally.shots},
+          {"errors", tally.errors},
+          {"discards", tally.discards},
+          {"seconds", tally.seconds},
+          {"observable_errors", tally.observable_errors},
+          {"by_gap", tally.by_gap}};
+  if (!tally.versus.empty()) json["versus"] = tally.versus;
+}
+
+void from_json(const nlohmann::json& json, Tally& tally) {
+  tally = {json.at("shots"),
+           json.at("errors"),
+           json.at("discards"),
+           json.at("seconds"),
+           json.at("observable_errors"),
+           json.at("by_gap")};
+  if (json.contains("versus")) json.at("versus").get_to(tally.versus);
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded,
                                    experiment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitTally, finished, size, is_sized, trials, runs, sum, norm, decoded,

@@ -12,7 +12,7 @@ namespace seamgrid {
 constexpr int kResultsVersion = 2;
 /// Of tallies.json. Earlier releases would take the labels off stats.csv, so they must refuse it.
 constexpr int kTalliesVersion = 3;
-/// Of a tallies.json that has estimates, which earlier releases would drop.
+/// Of a tallies.json that has estimates or comparisons, which earlier releases would drop.
 constexpr int kEstimatesVersion = 4;
 
 /// What sets one run apart from the others that it is added to.
