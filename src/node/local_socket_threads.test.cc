@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <asio/ssl/context.hpp>
 #include <future>
 
 #include "protocol/frames.h"
@@ -12,8 +13,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TlsContext self_signed_tls() {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), nullptr);
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13);
+  SSL_CTX_use_cert_and_key(tls->native_handle(), certificate.get(), key.get(), nullptr, 1);
+  return tls;
+}
+
 /// The server echoes each letter's number. Its connection moves after the first.
-struct MovedConnection : testing::Test {
+struct MovedConnection : testing::TestWithParam<bool> {
   MovedConnection() {
     client->start({.on_frame = [this](ByteView frame) { EXPECT_EQ(unpack<NodeId>(frame), echoes++); },
                    .on_closed = [this](const std::string&) { client_closed = true; }});
@@ -58,11 +72,12 @@ struct MovedConnection : testing::Test {
     ASSERT_TRUE(done());
   }
 
+  const TlsContext tls = GetParam() ? self_signed_tls() : nullptr;
   AsioLoop loop;
   LocalSocketThreads threads{loop, 2, nullptr};
   std::shared_ptr<Connection> server;
-  Listener listener{loop.io(), {"127.0.0.1", 0}, nullptr, std::bind_front(&MovedConnection::accept, this)};
-  std::shared_ptr<Connection> client = connect_to(loop.io(), {"127.0.0.1", listener.port()}, nullptr);
+  Listener listener{loop.io(), {"127.0.0.1", 0}, tls, std::bind_front(&MovedConnection::accept, this)};
+  std::shared_ptr<Connection> client = connect_to(loop.io(), {"127.0.0.1", listener.port()}, tls);
   NodeId sent = 0;
   NodeId received = 0;
   NodeId echoes = 0;
@@ -72,19 +87,21 @@ struct MovedConnection : testing::Test {
   bool drops = false;
 };
 
-TEST_F(MovedConnection, KeepsMessagesInOrderBothWaysPastItsBound) {
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, MovedConnection, testing::Bool());
+
+TEST_P(MovedConnection, KeepsMessagesInOrderBothWaysPastItsBound) {
   for (size_t index = 0; index < 3000; index++)
     send(index % 500 == 7 ? 3 * SocketThreads::Policy::kMostUnhandledBytes : index);
   run_until([&] { return echoes == sent && server->queued_bytes() == 0; });
   EXPECT_GT(server->received_bytes(), 18 * SocketThreads::Policy::kMostUnhandledBytes);
 }
 
-TEST_F(MovedConnection, ReadsOnlySoFarAheadOfTheLoop) {
+TEST_P(MovedConnection, ReadsOnlySoFarAheadOfTheLoop) {
   LoopThread sender(loop, "sender");
   std::shared_ptr<Connection> flood;
   has_moved = false;
   sender.send([&] {
-    flood = connect_to(sender.loop().io(), {"127.0.0.1", listener.port()}, nullptr);
+    flood = connect_to(sender.loop().io(), {"127.0.0.1", listener.port()}, tls);
     const auto send_more = [&](int count) {
       for (; count != 0 && sent < 3000; count--)
         flood->send(wire::encode<wire::ToNode>(wire::JobMail{.body = Blob(Bytes(10'000)), .from = sent++}));
@@ -102,7 +119,7 @@ TEST_F(MovedConnection, ReadsOnlySoFarAheadOfTheLoop) {
   dropped.get_future().wait();
 }
 
-TEST_F(MovedConnection, SaysInOrderWhenFramesAreWritten) {
+TEST_P(MovedConnection, SaysInOrderWhenFramesAreWritten) {
   std::vector<int> order;
   client->skip_frames_over(100);
   for (const int number : {1, 2}) {
@@ -115,7 +132,7 @@ TEST_F(MovedConnection, SaysInOrderWhenFramesAreWritten) {
   EXPECT_EQ(server->queued_bytes(), 0);
 }
 
-TEST_F(MovedConnection, AMalformedMessageClosesItAfterTheEarlierOnes) {
+TEST_P(MovedConnection, AMalformedMessageClosesItAfterTheEarlierOnes) {
   send(10);
   client->send(bytes_of("bad"));
   run_until([&] { return client_closed && !server_closed.empty(); });
@@ -123,7 +140,7 @@ TEST_F(MovedConnection, AMalformedMessageClosesItAfterTheEarlierOnes) {
   EXPECT_EQ(received, sent);
 }
 
-TEST_F(MovedConnection, DroppingItInAHandlerEndsAllCalls) {
+TEST_P(MovedConnection, DroppingItInAHandlerEndsAllCalls) {
   drops = true;
   for (int index = 0; index < 500; index++) send(10'000);
   run_until([&] { return client_closed; });
