@@ -4,6 +4,7 @@
 #include <map>
 
 #include "decode/ensemble/policy.h"
+#include "decode/interruption.h"
 #include "decode/kernel/tables.h"
 #include "model/graph/buckets.h"
 
@@ -162,22 +163,25 @@ Graph::Graph(const KernelModel& its_model, const Slab& slab)
       trial_passes{trial_half_passes(model.model().parts(), 0), trial_half_passes(model.model().parts(), 2)} {
   for (const HalfPass& pass : last_half_passes(model.model().parts()))
     guides[index_of(pass.part)] = pass.guides;
+}
+
+void Graph::complete(const Slab& slab) {
   // The partners of an edge from the round before have ends this far away.
   const int64_t reach = model.model().backer_reach() + 1;
-  std::map<std::vector<const void*>, const RoundFacts*> by_neighbours;
-  for (int64_t r = 0; r < kinds.rounds(); r++) {
+  for (int64_t r = std::ssize(facts); r < kinds.rounds(); r++) {
     std::vector<const void*> neighbours{&model.kernel_tables().round(slab.begin + r, slab.shot_length)};
     for (int64_t other = std::max<int64_t>(r - reach, -1); other <= std::min(r + reach, kinds.rounds());
          other++)
       neighbours.push_back(other == r         ? static_cast<const void*>(this)
                            : kinds.has(other) ? &kinds[other]
                                               : nullptr);
-    const RoundFacts*& known = by_neighbours[neighbours];
-    if (known == nullptr) {
-      FactsBuilder(*this, slab, r, distinct_facts.emplace_back()).build();
-      known = &distinct_facts.back();
+    if (!facts_by_neighbours.contains(neighbours)) {
+      allow_interruption(Pause::kInLongGrowth);
+      RoundFacts built;
+      FactsBuilder(*this, slab, r, built).build();
+      facts_by_neighbours[neighbours] = std::move(built);
     }
-    facts.push_back(known);
+    facts.push_back(&facts_by_neighbours[neighbours]);
   }
 }
 
@@ -197,6 +201,7 @@ std::shared_ptr<const Graph> GraphCache::find(const KernelModel& model, const Sl
     if (latest_.size() == kMostGraphs) latest_.erase(latest_.begin());
     latest_.emplace_back(std::move(key), std::make_shared<Graph>(model, slab));
   }
+  latest_.back().second->complete(slab);
   return latest_.back().second;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -57,11 +57,16 @@ struct RoundFacts {
   std::array<std::vector<RowKeys>, kPartCount> keys;  ///< By the kernel's place.
 };
 
-/// The rule's tables for all slabs with the same kinds of round. Immutable, and shared by threads.
+/// The rule's tables for all slabs with the same kinds of round. Once complete, it is immutable, and shared
+/// by threads.
 struct Graph {
   Graph(const KernelModel& model, const Slab& slab);
   Graph(const Graph&) = delete;
   Graph& operator=(const Graph&) = delete;
+
+  /// Adds the `facts`, which takes tens of milliseconds. If it is interrupted, the next call goes on from
+  /// there.
+  void complete(const Slab& slab);
 
   const KernelModel model;  ///< Without the cache that holds this.
   const SlabKinds kinds;
@@ -69,7 +74,7 @@ struct Graph {
   std::array<PartSet, kPartCount> guides{};           ///< By part: those of its last half-pass.
   std::array<std::vector<HalfPass>, 2> trial_passes;  ///< Of trials 0 and 2, and so of all.
   std::vector<const RoundFacts*> facts;               ///< By round.
-  std::deque<RoundFacts> distinct_facts;
+  std::map<std::vector<const void*>, RoundFacts> facts_by_neighbours;
 };
 
 /// The graphs of one model's latest slabs. Threads may share it.
@@ -82,7 +87,7 @@ class GraphCache {
   using Key = std::vector<const void*>;
 
   std::mutex mutex_;
-  std::vector<std::pair<Key, std::shared_ptr<const Graph>>> latest_;  ///< The last is the latest.
+  std::vector<std::pair<Key, std::shared_ptr<Graph>>> latest_;  ///< The last is the latest.
 };
 
 }  // namespace seamgrid::ensemble
