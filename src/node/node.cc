@@ -233,13 +233,16 @@ class Node::State final : roundlog::Host {
     replacer_.follow(catalog, changed);
     choose_neighbours();
     if (catalog.users != users_) {
-      users_ = catalog.users;
-      for (const auto& [name, user] : users_) {
+      const std::map<std::string, User> before = std::exchange(users_, catalog.users);
+      std::map<std::string, User> named = users_;
+      named.insert(before.begin(), before.end());
+      for (const auto& [name, user] : named) {
+        if (users_.contains(name) && before.contains(name) && before.at(name) == user) continue;
         const UserLimits limits = catalog.limits_of(name, options_.cluster.limits.user);
         pool_->set_share(owner_of(name), {limits.weight, limits.cores});
+        for (const StreamId id : control_.indexed_catalog().streams_of(name)) follow_catalog(id);
       }
       for_sessions(&Session::on_users_changed);
-      for (const StreamId id : all_streams()) follow_catalog(id);  // Their bounds may have changed.
     }
     // A recovery may have missed a stream's move, and so leave its record as it was.
     const bool is_recovered = std::exchange(recovery_base_, catalog.lineage.base) != catalog.lineage.base;
@@ -403,7 +406,8 @@ class Node::State final : roundlog::Host {
   }
 
   NodeLoad load_for_jobs() const {
-    return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user()};
+    return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user(),
+            streams_.cores_by_run()};
   }
 
   void report(std::function<void(NodeReport)> done) const {
