@@ -76,8 +76,10 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
 void JobStream::start(Time now, const RunClock& clock) {
   clock_ = clock;
   served_at_ = progressed_at_ = all_saved_at_ = now;
-  checker_.emplace(checked_plan_,
-                   Checker::Options{.name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds});
+  checker_.emplace(
+      checked_plan_,
+      Checker::Options{
+          .name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds, .stagger = clock.stagger});
   feeder_.emplace(plan_, BatchSchedule(plan_, clock_.start, clock_.stop), *checker_, acks_, working_);
   reader_.emplace(*checker_, working_, [this](const std::exception&) {
     const std::lock_guard lock(mutex_);

@@ -26,6 +26,11 @@ class JobStream {
   struct RunClock {
     Time start;
     std::optional<Time> stop;
+    Duration stagger{};  ///< Both are so much later than the run's.
+
+    RunClock staggered(Duration by) const {
+      return {start + by, stop ? std::optional(*stop + by) : stop, by};
+    }
   };
 
   /// How the spell has come about.

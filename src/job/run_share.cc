@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "job/policy.h"
+#include "job/stagger.h"
 #include "job/takeover_policy.h"
 
 namespace seamgrid {
@@ -280,8 +281,11 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   JobStream& stream = held->stream;
   std::unique_lock lock(mutex_);
   if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
-  const auto [clock, leeway, is_released, is_leaving] =
-      std::tuple(clock_, held->leeway, std::exchange(held->is_released, false), held->is_leaving);
+  std::optional<JobStream::RunClock> clock = clock_;
+  if (clock && run_->streams[index].plan.entry.rate)
+    clock = clock->staggered(stagger_of(index, run_->streams.size()));
+  const auto [leeway, is_released, is_leaving] =
+      std::tuple(held->leeway, std::exchange(held->is_released, false), held->is_leaving);
   if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
   held->is_moving = false;
   const size_t streams = streams_.size();

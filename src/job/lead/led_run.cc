@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "job/lead/policy.h"
+#include "job/stagger.h"
 
 namespace seamgrid {
 namespace {
@@ -81,7 +82,9 @@ std::map<uint32_t, double> LedRun::reach_of_late_points() const {
     const StreamPlan& plan = planned_->streams[index].plan;
     const std::vector<StreamSizes>& sizes = planned_->plan.sizes;
     const std::optional<RoundClock> clock = plan.clock(Time());
-    const Round due = clock ? clock->due_by(now - LeadPolicy::kCursorsAge) : 0;
+    const Round due =
+        clock ? clock->due_by(now - LeadPolicy::kCursorsAge - stagger_of(index, planned_->streams.size()))
+              : 0;
     if (due <= stream.round ||
         due - stream.round <= (sizes.empty() ? 0 : sizes[planned_->entry_of[index]].window_rounds))
       continue;

@@ -182,7 +182,7 @@ void Checker::record_delays(const Findings& findings) {
   for (const auto& [segment, offset, lag] : findings.segments) {
     const Round rounds = segment.end - segment.begin;
     delays_.lag.add(lag, rounds);
-    delays_.late.add(findings.arrived - options_.run_start, lag, rounds);
+    delays_.late.add(findings.arrived - options_.run_start + options_.stagger, lag, rounds);
     delays_.longest_gap =
         std::max(delays_.longest_gap, std::min(lag, findings.arrived - delays_.last_arrival));
     if (recent_lags_.size() < kRecentLags) {

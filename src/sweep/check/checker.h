@@ -43,6 +43,8 @@ class Checker {
     Time run_start;
     Round kept_rounds = 1 << 20;   ///< For the `Ledger`.
     size_t kept_failed_shots = 0;  ///< How many shots with logical errors to remember.
+    /// By so much, `run_start` is later than the start from which late rounds are dated.
+    Duration stagger{};
   };
 
   /// All that another checker needs to go on from `deliveries.position`, in mid-shot too.
