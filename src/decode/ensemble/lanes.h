@@ -54,6 +54,14 @@ void take_reaches(const Lattice& lattice, const uint8_t* reaches, uint8_t* weigh
   }
 }
 
+template <class T>
+void take_from(uint8_t top, const Bytes& all_left, Bytes& by_cell) {
+  const uint8_t* const left = all_left.data();
+  uint8_t* const cells = by_cell.data();
+  for (size_t i = 0, size = by_cell.size(); i < size; i += sizeof(T))
+    store_as<T>(cells + i, top - minus(load_as<T>(left + i), load_as<T>(cells + i)));
+}
+
 /// Bellman and Ford's method, to and fro over the sites.
 template <class T>
 void spread(const Lattice& lattice, ensemble::Spans& spans, size_t side) {
@@ -96,8 +104,8 @@ void spread(const Lattice& lattice, ensemble::Spans& spans, size_t side) {
 // NOLINTBEGIN(misc-definitions-in-headers): one source file for each instruction set includes this.
 
 ensemble::Sweeps ensemble_sweeps(const Lattice& lattice) {
-  if (lattice.pitch == 1) return {take_reaches<uint8_t>, spread<uint8_t>};
-  return {take_reaches<Run>, spread<Run>};
+  if (lattice.pitch == 1) return {take_reaches<uint8_t>, spread<uint8_t>, take_from<uint8_t>};
+  return {take_reaches<Run>, spread<Run>, take_from<Run>};
 }
 
 void nudge_rows(const ensemble::NudgedRows& given, kernel::Weights* nudged) {

@@ -12,11 +12,17 @@ void Spans::start(const Lattice& lattice, const Lattice::Observable& observable,
   is_stale.assign(lattice.sites.size(), 1);
 }
 
+void Spans::search(const Lattice& lattice, const Lattice::Observable& observable, int limit, size_t side,
+                   InstructionSet instructions) {
+  start(lattice, observable, limit, side);
+  SG_FOR_INSTRUCTION_SET(instructions, ensemble_sweeps)(lattice).spread(lattice, *this, side);
+}
+
 int Spans::least(const Lattice& lattice, const Lattice::Observable& observable, int limit,
                  InstructionSet instructions) {
-  start(lattice, observable, limit, 0);
   by_cell.assign(lattice.cells, 0);
-  SG_FOR_INSTRUCTION_SET(instructions, ensemble_sweeps)(lattice).spread(lattice, *this, 0);
+  search(lattice, observable, limit, 0, instructions);
+  last_limit_ = limit;
   int most_left = 0;
   for (const auto [cell, slot] : observable.exits[1])
     most_left = std::max(most_left, left[0][cell] - slacks[slot]);
@@ -25,15 +31,14 @@ int Spans::least(const Lattice& lattice, const Lattice::Observable& observable, 
 
 void Spans::find(const Lattice& lattice, const Lattice::Observable& observable, int limit,
                  InstructionSet instructions) {
-  least(lattice, observable, limit, instructions);
-  // A path from the second side matters only while it has more left than the way to the first takes.
-  const uint8_t top = limit + 1;
-  std::ranges::transform(left[0], by_cell.begin(), [=](uint8_t first) { return top - first; });
-  start(lattice, observable, limit, 1);
-  SG_FOR_INSTRUCTION_SET(instructions, ensemble_sweeps)(lattice).spread(lattice, *this, 1);
-  std::ranges::transform(by_cell, left[1], by_cell.begin(), [=](uint8_t to_first, uint8_t second) -> uint8_t {
-    return top - (std::max(second, to_first) - to_first);
-  });
+  // A path matters only while it has more left than the way to the other side takes at least.
+  const auto take_from = SG_FOR_INSTRUCTION_SET(instructions, ensemble_sweeps)(lattice).take_from;
+  take_from(last_limit_ + 1, left[0], by_cell);
+  search(lattice, observable, limit, 1, instructions);
+  by_cell.assign(lattice.cells, 0);
+  take_from(limit + 1, left[1], by_cell);
+  search(lattice, observable, limit, 0, instructions);
+  take_from(limit + 1, left[0], by_cell);
 }
 
 }  // namespace seamgrid::ensemble

@@ -13,7 +13,7 @@ struct Spans {
   /// The least span, or `limit` + 1 if that is less.
   int least(const Lattice& lattice, const Lattice::Observable& observable, int limit,
             InstructionSet instructions);
-  /// Sets `by_cell`, exactly up to `limit`.
+  /// Sets `by_cell`, exactly up to `limit`. It must follow `least`.
   void find(const Lattice& lattice, const Lattice::Observable& observable, int limit,
             InstructionSet instructions);
 
@@ -25,6 +25,10 @@ struct Spans {
 
  private:
   void start(const Lattice& lattice, const Lattice::Observable& observable, int limit, size_t side);
+  void search(const Lattice& lattice, const Lattice::Observable& observable, int limit, size_t side,
+              InstructionSet instructions);
+
+  int last_limit_ = 0;  ///< Of `least`.
 };
 
 /// The parts that are vector code.
@@ -33,6 +37,8 @@ struct Sweeps {
   void (*take_reaches)(const Lattice&, const uint8_t* reaches, uint8_t* weights);
   /// Completes `left` of one side from its exits'. It may skip cells that have less than `by_cell`.
   void (*spread)(const Lattice&, Spans&, size_t side);
+  /// Sets each of `by_cell` to `top`, less what `left` has over it.
+  void (*take_from)(uint8_t top, const Bytes& left, Bytes& by_cell);
 };
 
 }  // namespace ensemble

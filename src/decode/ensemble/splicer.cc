@@ -54,7 +54,13 @@ void Splicer::learn_of_new_edges() {
 }
 
 void Splicer::copy_set(Sets from, Sets to) {
-  for (Sets& sets : known_.sets) sets = (sets & ~to) | ((sets & from) != 0 ? to : 0);
+  Sets* const sets = known_.sets.data();
+  for (Id first = 0, end = known_.end_id(); first < end; first += 8) {
+    uint64_t eight;
+    std::memcpy(&eight, sets + first, sizeof eight);
+    eight = (eight & ~(kEachByte * to)) | members(sets + first, from) * to;
+    std::memcpy(sets + first, &eight, sizeof eight);
+  }
 }
 
 void Splicer::add_trial(uint32_t first_round, RoundsView edges) {
@@ -108,24 +114,28 @@ void Splicer::splice(int best) {
     for (const uint32_t end : known_[differing_[i]].ends) by_end_[end] = i;
   }
   for (uint32_t i = 0; i < count; i++) {
-    for (const uint32_t end : known_[differing_[i]].ends) parents_[root(i)] = root(by_end_[end]);
+    const auto [one, other] = known_[differing_[i]].ends;
+    const std::array roots{root(i), root(by_end_[one]), root(by_end_[other])};
+    for (const uint32_t each : roots) parents_[each] = std::max(roots[0], std::max(roots[1], roots[2]));
   }
+  for (uint32_t i = count; i-- != 0;)
+    parents_[i] = parents_[parents_[i]];  // No parent is lower than its child.
   try_cycles(best, chosen_);
 
   // Then the cycles that are left, where partners join them.
   const Sets both = set_of(best) | kCandidate;
   std::erase_if(chosen_, [&](uint32_t i) { return !std::has_single_bit<Sets>(sets[differing_[i]] & both); });
   by_id_.resize(known_.end_id());
-  for (const uint32_t i : chosen_) by_id_[differing_[i]] = root(i);
+  for (const uint32_t i : chosen_) by_id_[differing_[i]] = parents_[i];
   is_joined_.assign(count, 0);
   for (const uint32_t i : chosen_) {
     const Id id = differing_[i];
     for (const KnownEdges::Link link : known_.links(id)) {
-      if (((sets[link.other] ^ sets[id]) & both) != 0 || root(i) == root(by_id_[link.other])) continue;
+      if (((sets[link.other] ^ sets[id]) & both) + (by_id_[link.other] >= by_id_[id] ? 1 : 0) != 0) continue;
       is_joined_[parents_[root(i)] = root(by_id_[link.other])] = 1;
     }
   }
-  std::erase_if(chosen_, [&](uint32_t i) { return is_joined_[root(i)] == 0; });
+  std::erase_if(chosen_, [&](uint32_t i) { return is_joined_[parents_[i] = root(i)] == 0; });
   try_cycles(best, chosen_);
 }
 
@@ -134,7 +144,7 @@ void Splicer::try_cycles(int best, std::span<const uint32_t> chosen) {
   by_root_.assign(differing_.size(), {kNone, kNone, 0});
   for (const uint32_t i : chosen) {
     const Id id = differing_[i];
-    Cycle& cycle = by_root_[root(i)];
+    Cycle& cycle = by_root_[parents_[i]];
     cycle.first_number = std::min(cycle.first_number, known_[id].number);
     next_[i] = std::exchange(cycle.last, i);
     cycle.hash += (known_.sets[id] & kCandidate) != 0 ? hashes_[id] : -hashes_[id];

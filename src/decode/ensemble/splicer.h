@@ -33,7 +33,7 @@ class Splicer {
   void learn_of_new_edges();
   uint32_t root(uint32_t index);
   void splice(int best);
-  /// Tries the sets of `parents_` among `chosen`, which are places in `differing_`.
+  /// Tries the sets of `parents_` among `chosen`, which are places in `differing_` whose parents are roots.
   void try_cycles(int best, std::span<const uint32_t> chosen);
   void try_cycle(int best, const Cycle& cycle);
   /// Makes set `to` the same as set `from`.
