@@ -59,13 +59,21 @@ double cores_for(const std::vector<PreparedEntry>& logged) {
          JobPolicy::kSecondsPerRound * rounds_per_s;
 }
 
+/// Of each of its streams. One without a clock takes what is left, so nothing is expected of it.
+uint32_t microcores_for(PreparedEntry prepared) {
+  if (!prepared.entry.rate) return 0;
+  prepared.entry.count = 1;
+  return static_cast<uint32_t>(std::min(1e6 * (cores_for({prepared}) + JobPolicy::kCoresPerStream), 1e9));
+}
+
 /// Adds the entries to the plan, and returns their distinct devices.
 std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::string& owner, JobPlan& plan,
                                        JobRun& run) {
   std::vector<const Device*> devices;
   std::map<const Device*, uint32_t> index_of;
   for (const bool unlogged : {false, true}) {
-    for (const auto& [entry, device, shot_length, point] : unlogged ? paths.unlogged : paths.logged) {
+    for (const PreparedEntry& prepared : unlogged ? paths.unlogged : paths.logged) {
+      const auto& [entry, device, shot_length, point] = prepared;
       if (!unlogged && device->model.observable_count() > kMostObservables) {
         throw Error("{} has {} observables, and a job's streams may have {}; use `seamgrid sweep`",
                     entry.file_label, device->model.observable_count(), kMostObservables);
@@ -74,7 +82,8 @@ std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::st
       if (is_new) devices.push_back(device.get());
       plan.entries.push_back({entry, index->second, shot_length, unlogged,
                               unlogged ? work_of_shot(device->model, shot_length) : 0, point.strong_id,
-                              point.metadata.dump(), point.decoder, point.experiment, point.replaces});
+                              point.metadata.dump(), point.decoder, point.experiment, point.replaces,
+                              unlogged ? 0 : microcores_for(prepared)});
       run.streams[entry.user.empty() ? owner : entry.user] += unlogged ? 0 : entry.count;
     }
   }
