@@ -81,6 +81,12 @@ void Crew::measure(const Sample& sample, Time now) {
       lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
   add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall, Policy::kPrompt) : 0);
+  if (sample.counts && sample.gap > Duration()) {
+    measured_for_ = std::min(measured_for_, Policy::kJitterMemory) + sample.gap;
+    const double delay_ms =
+        1e3 * to_seconds(std::clamp(sample.gap - Policy::kTick, Duration(), Policy::kTick));
+    jitter_ms_ = std::lerp(jitter_ms_, delay_ms, to_seconds(sample.gap) / to_seconds(measured_for_));
+  }
   record_ = std::max(lateness_.worst(),
                      record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
   vigour_ =
@@ -225,6 +231,16 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   return is_needed || gives_way || has_served;
 }
 
+double Crew::least_jitter_ms(Time now) const {
+  double least = health_ == Health::kFit ? jitter_ms_ : HUGE_VAL;
+  for (const auto& [node, peer] : peers_) {
+    const Vitals* const vitals = present(node, now);
+    if (vitals != nullptr && vitals->health == Health::kFit && vitals->work > 0)
+      least = std::min(least, vitals->jitter_ms);
+  }
+  return least;
+}
+
 std::string Crew::describe(Time now) const {
   constexpr std::array kNames{"fit", "yet to prove fit", "late", "late, and shunned"};
   const Lateness usual = usual_lateness(now).value_or(Lateness{});
@@ -239,7 +255,8 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
                 .sent_us = to_us(now.time_since_epoch()),
                 .record = record_,
                 .capacity = capacity(),
-                .speed = speed_};
+                .speed = speed_,
+                .jitter_ms = jitter_ms_};
   if (const Peer& known = peers_.at(peer); known.vitals)
     vitals.echo_us = known.vitals->sent_us + to_us(now - known.heard_at);
   return vitals;

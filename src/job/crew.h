@@ -37,6 +37,9 @@ class Crew {
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
   double capacity() const { return vigour_ * relative_speed_; }
+  double jitter_ms() const { return jitter_ms_; }
+  /// Of the machines that have streams and are fit. Infinite if there is none.
+  double least_jitter_ms(Time now) const;
   /// For the log.
   std::string describe(Time now) const;
   /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
@@ -94,6 +97,8 @@ class Crew {
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
   bool is_to_blame_ = false;
+  double jitter_ms_ = 0;
+  Duration measured_for_{};
   double record_ = 0;    ///< Invariant: at least `lateness_.worst()`.
   Time majority_since_;  ///< Invariant: if it is fit, at least `kProving` ago.
   Time late_since_;

@@ -125,21 +125,27 @@ void HandOvers::make_offers(Time now) {
     return vitals != nullptr && vitals->health == Health::kFit &&
            evens_out(own / crew_.capacity(), vitals->work / vitals->capacity);
   });
-  const auto evens = [&] { return is_due && is_uneven && outgoing_.empty(); };
+  const double least_jitter = crew_.least_jitter_ms(now);
+  const auto seeks_calm = [&](const KnownStream& stream) {
+    return stream.is_fragile && crew_.jitter_ms() > Policy::kUnsteady.at(least_jitter);
+  };
+  const auto may_go = [&](const KnownStream& stream) {
+    const Duration rest = stream.is_fragile && stream.has_moved ? Policy::kFragileRests : Policy::kSettle;
+    return is_due && (seeks_calm(stream) || (is_uneven && outgoing_.empty())) &&
+           now >= stream.moved_at + rest;
+  };
   std::vector<KnownStream*> candidates;
   for (KnownStream* const stream : streams_.held) {
-    if ((must_go(*stream) || (evens() && now >= stream->moved_at + Policy::kSettle)) &&
-        stream->spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(stream->record.id))
+    if ((must_go(*stream) || may_go(*stream)) && stream->spell->stage == Spell::Stage::kFeeding &&
+        !outgoing_.contains(stream->record.id))
       candidates.push_back(stream);
   }
-  // A move may cost a stream some lag, as may a machine that fails its trial. Streams with large windows can
-  // afford that least, so they go last, and gather on the steadiest machines. The others take turns, but
-  // small ones go by size, or ten thousand would take all night.
-  uint64_t window_bytes = 0;
-  for (const KnownStream* const stream : candidates) window_bytes += stream->record.reserved_bytes;
+  // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns, and
+  // fragile ones even out the work last. Small ones go by size, or ten thousand would take all night.
   std::ranges::sort(candidates, {}, [&](const KnownStream* stream) {
-    const bool has_large_windows = stream->record.reserved_bytes * candidates.size() > window_bytes;
-    return std::tuple(has_large_windows != must_go(*stream),
+    return std::tuple(!stream->is_fragile                       ? 1
+                      : must_go(*stream) || seeks_calm(*stream) ? 0
+                                                                : 2,
                       -std::min(stream->work, Policy::kSmallShare * own), stream->moved_at,
                       stream->record.id);
   });
@@ -147,17 +153,22 @@ void HandOvers::make_offers(Time now) {
   for (const auto& [id, move] : outgoing_) offered[move.peer] += streams_.all.at(id).work;
   for (KnownStream* const stream : candidates) {
     if (outgoing_.size() >= Policy::kOffersAtOnce) break;
-    std::optional<std::pair<double, NodeId>> least;
+    if (!must_go(*stream) && !may_go(*stream)) continue;
+    std::optional<std::tuple<bool, double, NodeId>> best;
     for (const NodeId node : stream->record.replicas) {
       if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
       const Vitals& vitals = *crew_.present(node, now);
-      const std::pair load((vitals.work + offered[node] + stream->work) / vitals.capacity, node);
-      least = std::min(least.value_or(load), load);
+      const std::tuple rank(stream->is_fragile && vitals.jitter_ms > Policy::kSteady.at(least_jitter),
+                            (vitals.work + offered[node] + stream->work) / vitals.capacity, node);
+      best = std::min(best.value_or(rank), rank);
     }
-    const double load = own / crew_.capacity();
-    if (!least || !(must_go(*stream) || (evens() && evens_out(load, least->first)))) continue;
-    const NodeId successor = least->second;
-    send_(successor, StreamOffer{stream->record.id, must_go(*stream) ? std::nullopt : std::optional(load)});
+    if (!best) continue;
+    const auto [is_risky, load_there, successor] = *best;
+    // Other streams then come back in its place.
+    const double load = own / crew_.capacity() * (seeks_calm(*stream) ? 2 : 1);
+    if (!must_go(*stream) && (is_risky || !evens_out(load, load_there))) continue;
+    const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
+    send_(successor, StreamOffer{stream->record.id, is_paced ? std::optional(load) : std::nullopt});
     outgoing_[stream->record.id] = {successor, now + Policy::kOfferLifetime};
     offered[successor] += stream->work;
     own -= stream->work;

@@ -17,6 +17,8 @@ struct KnownStream {
   double work = 0;           ///< Known with `share`, like the next two.
   std::optional<Spell> spell;
   bool is_resting = false;
+  bool is_fragile = false;     ///< See `TakeoverPolicy`.
+  bool has_moved = false;      ///< Since its clock started.
   Time moved_at;               ///< When its clock started, or this generator last took or offered it.
   std::optional<NodeId> heir;  ///< That this generator has named in its spell.
   bool is_cold = false;        ///< This node couldn't decode it at once.
@@ -37,6 +39,7 @@ struct KnownStreams {
     stream.share->bid(stream.record, last_progress);
     stream.spell.emplace();
     stream.moved_at = now;
+    stream.has_moved = stream.has_started;
     stream.heir.reset();
     held.push_back(&stream);
     have_new_claims = true;

@@ -46,12 +46,16 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
     cold_ -= stream.is_cold ? 1 : 0;
     return true;
   });
+  uint64_t window_bytes = 0;
+  for (const auto& [id, stream] : streams_.all) window_bytes += stream.record.reserved_bytes;
   std::set<NodeId> peers;
   streams_.held.clear();
   for (auto& [id, stream] : streams_.all) {
     FollowedRun& run = runs_.at(stream.record.job_run);
     const uint32_t index = stream.record.job_stream;
     stream.share = run.share;
+    stream.is_fragile = !stream.record.background && stream.record.reserved_bytes * streams_.all.size() >
+                                                         Policy::kFragileFrom * window_bytes;
     const uint32_t microcores = stream.record.expected_microcores;
     stream.work = microcores != 0 ? microcores / 1e6 : Policy::kUnknownWork;
     if (stream.spell) streams_.held.push_back(&stream);
@@ -329,6 +333,7 @@ void Takeover::name_heirs(Time now) {
   // The largest first, each to whoever would have least. What they have now counts half, since one that has
   // nothing must not get them all to catch up with at once.
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
+  const double steady = Policy::kUnsteady.at(crew_.least_jitter_ms(now));
   std::map<NodeId, double> bequeathed;
   std::vector<std::tuple<Health, double, NodeId, const Vitals*>> others;
   for (KnownStream* const stream : held) {
@@ -343,12 +348,13 @@ void Takeover::name_heirs(Time now) {
     while (others.size() > stream->record.replicas.size() / 2 + 1 &&
            std::get<Health>(others.back()) != Health::kFit)
       others.pop_back();
-    std::pair best(HUGE_VAL, self_);
+    std::tuple best(true, HUGE_VAL, self_);
     for (const auto& [health, record, node, vitals] : others)
-      best = std::min(best, {(bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
-    const std::optional<NodeId> heir = others.empty() ? std::nullopt : std::optional(best.second);
+      best = std::min(best, {stream->is_fragile && vitals->jitter_ms > steady,
+                             (bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
+    const std::optional<NodeId> heir = others.empty() ? std::nullopt : std::optional(std::get<NodeId>(best));
     streams_.have_new_claims |= std::exchange(stream->heir, heir) != heir;
-    bequeathed[best.second] += stream->work;
+    bequeathed[std::get<NodeId>(best)] += stream->work;
   }
 }
 

@@ -74,6 +74,7 @@ class Crews {
     Time served_at;
     Duration delay{};  ///< Of its streams' commit points.
     bool is_loading = false;
+    bool misses_ticks = false;
   };
 
   /// The streams' work differs a hundredfold.
@@ -123,7 +124,8 @@ class Crews {
   void run_for(Duration time) {
     for (const Time end = loop.now() + time; loop.now() < end; loop.run_for(Policy::kTick)) {
       for (Machine& machine : machines) {
-        if (machine.takeover) machine.takeover->tick(loop.now());
+        if (machine.takeover && !(machine.misses_ticks && dice() % 10 == 0))
+          machine.takeover->tick(loop.now());
       }
     }
   }
@@ -289,6 +291,25 @@ TEST_F(FiveMachines, GiveHalfTheWorkToThoseThatAreHalfAsFast) {
   run_for(40s);
   for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id) / (id < 2 ? 0.625 : 1.25), 1, 0.25);
   EXPECT_EQ(moves_in(60s), 0);
+}
+
+TEST_F(FiveMachines, KeepLargeWindowsOffThoseThatAreUnsteadyButNotLate) {
+  for (StreamRecord& stream : streams) stream.reserved_bytes = stream.job_stream % 7 == 0 ? 1000 : 100;
+  for (NodeId id = 0; id < 5; ++id) follow(id);
+  const auto large_on_unsteady = [&] {
+    return std::ranges::count_if(streams, [&](const StreamRecord& stream) {
+      return stream.reserved_bytes == 1000 && machines[owners[stream.job_stream]].misses_ticks;
+    });
+  };
+  machines[1].misses_ticks = machines[2].misses_ticks = true;
+  ASSERT_GT(large_on_unsteady(), 0);
+  run_for(15s);
+  EXPECT_EQ(large_on_unsteady(), 0);
+  for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id), 1, 0.2);
+  EXPECT_EQ(moves_in(30s), 0);
+  kill(0);
+  run_for(100ms);
+  EXPECT_EQ(large_on_unsteady(), 0);
 }
 
 TEST_F(FiveMachines, NameNoStreamInTheirBeatsWhileAllIsWell) {

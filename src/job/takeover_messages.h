@@ -42,7 +42,8 @@ struct Vitals {
   double record = 0;    ///< Its highest `Lateness::worst`, which fades.
   double capacity = 1;  ///< Machines get work in proportion to this.
   double speed = 0;     ///< See `NodeNews`.
-  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed)
+  double jitter_ms = 0;
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };

@@ -84,6 +84,17 @@ struct TakeoverPolicy {
   static constexpr Duration kSpeedMemory = Ms(8000);
   static constexpr double kSpeedStep = 1.3;
 
+  // Steadiness: the mean delay of a generator's wake-ups, in ms, beside the steadiest machine's.
+
+  static constexpr Duration kJitterMemory = Ms(10'000);
+  static constexpr Bound kSteady{1.5, 0.1};
+  static constexpr Bound kUnsteady{2, 0.2};
+  /// A stream whose windows are this many times the mean is *fragile*. They take so long that a short stall
+  /// makes them late, and are so few that three late ones are 1%. It is kept on steady machines.
+  static constexpr uint64_t kFragileFrom = 2;
+  /// A move may make one of its windows late too.
+  static constexpr Duration kFragileRests = Ms(20'000);
+
   // Hand-overs.
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
@@ -115,6 +126,7 @@ struct TakeoverPolicy {
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
   static_assert(kLatenessMemory < kProbation.first && kKeepingUp < kOverloaded);
+  static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };
