@@ -67,6 +67,8 @@ and fetched from consecutive ids, with 2 s for each. An upload now asks first wh
 
 Stories have racks, are given others amid faults, and lose one or two for good. The simulator finds a planted placement that ignores racks at seed 5. The catalog's own simulator passed 700 seeds, three in seven with racks.
 
+[Placement by work](placement-by-work.md) has an entry of its own.
+
 ## Left open
 
 - A machine that returns after it was replaced gets only new streams, and those that need its rack.

@@ -101,6 +101,13 @@ TEST_F(VirtualMachines, APowerLossDelaysOnlyTheStreamsThatItGenerated) {
   EXPECT_LE(late.worst_lag, 600ms);
 }
 
+TEST_F(VirtualMachines, ThatAreHalfAsFastGetFewerStreams) {
+  for (const NodeId node : {0, 1}) cluster.server(node).slowness = 2;
+  EXPECT_LE(late_in(20s).mean_share, 0.01);
+  EXPECT_LE(streams_on(0) + streams_on(1), kStreams / 3) << "their part of the speed is a quarter";
+  EXPECT_LE(hand_overs, 6);
+}
+
 struct TwoCells : VirtualMachines {
   TwoCells() : VirtualMachines(10, 1) {}
 };
