@@ -18,7 +18,8 @@ constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);
 
 double client_load(const StreamPlan& plan, const StreamRecord& stream) {
-  if (!plan.entry.rate) return TakeoverPolicy::kCoresWithoutAClock;
+  constexpr double kWithoutAClock = 0.1;
+  if (!plan.entry.rate) return kWithoutAClock;
   return BatchSchedule(plan, Time(), std::nullopt).client_load(stream.replicas.size(), /*has_tls=*/true);
 }
 
@@ -134,13 +135,6 @@ StreamPlan RunShare::plan_of(uint32_t index) const {
   plan.point = errors_[point];
   plan.resumable = true;
   return plan;
-}
-
-double RunShare::expected_work(uint32_t stream) const {
-  const StreamPlan plan = plan_of(stream);
-  if (!plan.entry.rate) return TakeoverPolicy::kCoresWithoutAClock;
-  return TakeoverPolicy::kSecondsPerDefect * *plan.entry.rate * plan.device->peak_defects +
-         TakeoverPolicy::kSecondsPerBatch * BatchSchedule(plan, Time(), std::nullopt).batch_rate();
 }
 
 void RunShare::prepare(const StreamRecord& stream) {

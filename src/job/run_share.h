@@ -17,7 +17,6 @@ class RunShare final : public Share {
   ~RunShare() override;
 
   void serve(NodeId generator, std::function<void()> on_news) override;
-  double expected_work(uint32_t stream) const override;
   void prepare(const StreamRecord& stream) override;
   void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
   void pass(uint32_t stream, Blob baton) override;

@@ -53,8 +53,6 @@ class Share {
 
   /// Call it first. Any thread may call `on_news`, when a step of a hand-over waits for a `look`.
   virtual void serve(NodeId generator, std::function<void()> on_news) = 0;
-  /// In cores.
-  virtual double expected_work(uint32_t stream) const = 0;
   /// Does whatever would delay the stream's first batch here.
   virtual void prepare(const StreamRecord& stream) = 0;
   /// Takes both ends. It goes on from the saved cursor if it is told when the stream last showed progress,

@@ -27,7 +27,6 @@ class Crews {
     Machine(Crews& crews, NodeId id) : crews(crews), id(id) {}
 
     void serve(NodeId, std::function<void()>) override {}
-    double expected_work(uint32_t stream) const override { return crews.works[stream]; }
     void prepare(const StreamRecord& stream) override { untold.prepared.insert(stream.job_stream); }
     void bid(const StreamRecord& stream, std::optional<Time> last_progress) override {
       EXPECT_TRUE(held.emplace(stream.job_stream, crews.loop.now()).second);

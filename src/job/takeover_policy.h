@@ -117,10 +117,6 @@ struct TakeoverPolicy {
   /// In cores. A stream without a clock takes what is left.
   static constexpr double kUnknownWork = 0.1;
 
-  static constexpr double kSecondsPerDefect = 18e-9;
-  static constexpr double kSecondsPerBatch = 50e-6;
-  static constexpr double kCoresWithoutAClock = 0.1;
-
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");

@@ -18,11 +18,6 @@ void SimulatedShare::serve(NodeId generator, std::function<void()> on_news) {
   on_news_ = std::move(on_news);
 }
 
-double SimulatedShare::expected_work(uint32_t stream) const {
-  const StreamOptions& options = job_.streams()[stream].options;
-  return options.batch_rounds / to_seconds(options.batch_period) * 1e-6;
-}
-
 void SimulatedShare::prepare(const StreamRecord& stream) {
   for (const NodeId node : stream.replicas) core_.links().keep(node);
   untold_.prepared.insert(stream.job_stream);

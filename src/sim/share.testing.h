@@ -12,7 +12,6 @@ class SimulatedShare final : public Share {
   SimulatedShare(Job& job, Cluster& cluster, ClientCore& core) : job_(job), cluster_(cluster), core_(core) {}
 
   void serve(NodeId generator, std::function<void()> on_news) override;
-  double expected_work(uint32_t stream) const override;
   void prepare(const StreamRecord& stream) override;
   void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
   void pass(uint32_t stream, Blob baton) override;
