@@ -49,3 +49,19 @@ Measured again by `bench/unlogged_speed.py`, the ratios to the first version wer
 ## Not done
 
 With `sweep --cluster`, such points still go through the log. A [job](jobs.md) counts them on the cluster's free cores.
+
+## Where free cores go
+
+With equal shares, 11 of one sweep's 56 points saw no error and took 41% of the CPU. Points now get work in proportion to what doubling it would take off their relative error.
+Taken plainly, that is infinite for a point without errors, which would then get everything. So the error is taken as 1 / sqrt(n + 4), and such a point is expected to have a quarter of an error. It still gets
+a sixth of the best share, so it is never starved. Counts at a stop rule don't change. The gain on a real sweep wasn't measured.
+
+## From Python, and on the same shots
+
+| Choice | Other options | Why |
+|---|---|---|
+| `collect` writes a workload and runs the program | Bind the sweep | The sweep owns signals, threads and children. This way a seed's counts can't differ from the command line's. |
+| A task's circuit is printed with all its digits | `str(circuit)` | Stim prints six, which is another noise. |
+| Other rules decode inside the range, and are counted in the first rule's tally | Points that share a key | Each point would stop at its own shot, and a job would have to keep lists of failed shots. |
+| sinter's decoders get the counted shots drawn again | A second sampler and second stop rules in Python | The first rule decodes them again too, and must give the sweep's count. |
+| `explain` finds a failed shot again from the seed | Jobs save them | It needs no new stored format. It costs the time of counting up to that shot. |

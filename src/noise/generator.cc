@@ -4,6 +4,7 @@
 
 #include "base/scratch.h"
 #include "noise/bitmap.h"
+#include "noise/frequent_words.h"
 
 namespace seamgrid {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr size_t kMostPlannedRounds = 256;
 /// Bounds the scratch, which holds every event of the planned rounds.
 constexpr size_t kMostPlannedEvents = 1 << 20;
-/// Frequent errors take the random words from here on, which no count of events reaches.
-constexpr uint64_t kFirstFrequentWord = uint64_t{1} << 32;
 
 void flip_observables(const Device& device, uint32_t set, uint64_t* observables) {
   for (const uint64_t word : device.observables(set)) *observables++ ^= word;

@@ -183,6 +183,7 @@ bool run_sweep(const SweepOptions& options) {
             Json record = run_record(workload, {std::time(nullptr), run.seed, options.changes.scale,
                                                 options.workload, cache.stim_version()});
             record["tag"] = run.tag;
+            record["on_cluster"] = has_cluster;
             recorder.start();
             out.add_run(record, workload.text);
             if (run.number > 1)

@@ -1,0 +1,117 @@
+#include "base/error.h"
+#include "base/parallel.h"
+#include "base/printable.h"
+#include "cli/command.h"
+#include "sweep/failed_shot.h"
+#include "sweep/python.h"
+#include "sweep/results/drafts.h"
+#include "sweep/sweep.h"
+#include "sweep/unlogged.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr const char* kExamples = R"(Example:
+  seamgrid explain results --point 3fa2 --failure 2
+      Draws the second shot that failed, of the point whose strong_id starts so.
+
+It counts the point's shots again up to that one, so it suits a job's fetched results too. See docs/sweeps.md.)";
+
+struct Arguments {
+  Path results;
+  std::string point;
+  uint64_t failure = 1;
+  Path workload;
+};
+
+std::string chosen_point(const Tallies& tallies, const std::string& start) {
+  std::vector<std::string> ids;
+  std::string choices;
+  for (const auto& [id, point] : tallies.points) {
+    if (sum_of(tallies.own_of(id)).errors == 0) continue;
+    if (id.starts_with(start)) ids.push_back(id);
+    choices += fmt::format("\n  {:.8} {} {}", id, point.decoder, point.metadata.dump());
+  }
+  if (choices.empty()) throw Error("the results have no failed shots");
+  if (ids.size() != 1) throw Error("choose one of these with --point:{}", choices);
+  return ids[0];
+}
+
+PreparedEntry entry_of(const std::string& id, const Path& workload, StatusLine& status) {
+  ModelCache cache;
+  std::vector<PreparedEntry> entries = build_models(read_workload(workload, {.seconds = 1}), cache, status);
+  continue_known_points({id}, entries);
+  for (const PreparedEntry& entry : choose_paths(entries, /*has_cluster=*/false).unlogged) {
+    if (entry.point.strong_id == id) return entry;
+  }
+  throw Error(
+      "{} has no point {:.16} without a clock. If it or its files have changed, give the original with "
+      "--workload",
+      workload.string(), id);
+}
+
+/// Of the shot that was a run's so manyth error.
+uint64_t number_of(const ShotSource& source, const Tally& counted, uint64_t failure, StatusLine& status) {
+  RangeRun search({{"the point", source, {{counted.shots, failure}}}},
+                  {.threads = usable_cores(), .kept_failed_shots = failure});
+  while (!search.wait(std::chrono::seconds(1)))
+    status.show(fmt::format("Searching: {} shots", search.progress().shots()));
+  const StreamCount found = search.progress().counts.at(0);
+  if (found.errors != failure) throw Error("the point's shots gave fewer errors when they were drawn again");
+  return found.failed_shots.back().shot;
+}
+
+int run(const Arguments& arguments) {
+  const Path& results = arguments.results;
+  const Tallies tallies = StoredTallies(results / kTalliesFile).tallies();
+  const std::string id = chosen_point(tallies, arguments.point);
+  const OwnShots& own = tallies.own_of(id);
+  const nlohmann::ordered_json runs = read_results_json(results / kRunsFile, kResultsVersion)["runs"];
+  uint64_t earlier = 0;
+  for (const auto& record : runs) {
+    const RunIdentity identity{record.at("seed"), record.at("run")};
+    const Tally counted = own.contains(identity.label()) ? own.at(identity.label()).counted : Tally();
+    const uint64_t failure = arguments.failure - std::exchange(earlier, earlier + counted.errors);
+    if (failure > counted.errors) continue;
+    if (!record.contains("job") && record.value("on_cluster", true))
+      throw Error(
+          "run {} used --cluster or an earlier release, so its shots may have been those of streams; sweep "
+          "again",
+          identity.number);
+    Path workload = arguments.workload;
+    if (workload.empty()) workload = record.at("source").get<std::string>();
+    if (arguments.workload.empty() && !std::filesystem::exists(workload))
+      workload = results / record.at("workload").get<std::string>();
+    StatusLine status;
+    const ShotSource source = shots_of(entry_of(id, workload, status), identity);
+    const Path file = results / "failed_shots" / fmt::format("{:.16}-failure{}.json", id, arguments.failure);
+    const std::string shot = describe_shot(source, number_of(source, counted, failure, status)).dump();
+    make_directories(file.parent_path());
+    replace_result(file, shot + '\n');
+    status.say("");
+    fmt::print("{}", printable(run_python("seamgrid._shot_plot", {std::filesystem::absolute(file)})));
+    return 0;
+  }
+  throw Error("--failure is {}, but the point has only {} errors", arguments.failure, earlier);
+}
+
+Command::Action configure(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  app.add_option("results", arguments->results, "A sweep's or a job's directory")
+      ->required()
+      ->type_name("DIR");
+  app.add_option("--point", arguments->point, "The start of its strong_id, if several points have errors")
+      ->type_name("ID");
+  app.add_option("--failure", arguments->failure, "Which of its failed shots, from 1")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1000000).description(""));
+  app.add_option("--workload", arguments->workload, "Where the workload lies now, beside its files")
+      ->type_name("FILE");
+  app.footer(kExamples);
+  return [arguments] { return run(*arguments); };
+}
+
+const Command kExplain("explain", "Draw a failed shot's faults, defects and correction", configure);
+
+}  // namespace
+}  // namespace seamgrid
