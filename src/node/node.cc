@@ -110,6 +110,12 @@ class Node::State final : roundlog::Host {
 
   Time now() const override { return loop_.now(); }
 
+  void defer(const Loop::Task& task) override {
+    loop_.defer([task, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) task();
+    });
+  }
+
   void send_to_client(roundlog::ClientId client, const roundlog::Reply& reply) override {
     if (const auto found = sessions_.find(client); found != sessions_.end())
       found->second->send_log_reply(reply);
@@ -472,6 +478,7 @@ class Node::State final : roundlog::Host {
   Machine& machine_;
   Loop& loop_ = machine_.control().loop();
   const NodeOptions options_;
+  const std::shared_ptr<int> alive_ = std::make_shared<int>();
   ControlPlane control_;
   const std::unique_ptr<Decoders> pool_;
   ReadyModels models_;
