@@ -51,6 +51,9 @@ Three d=51 streams at 0.5% on five units and four shared cores, with one unit st
 So a grid doesn't make the lag worse there, and costs half as much CPU again. About 2 ms of the gain over `843e18f` is from quicker acknowledgements. These runs **don't show a better p99:** it is their four worst windows, and a run's first ones
 meet cold memory. With other programs on the same cores, the pool's own time had a median of 14 ms and a p99 of 59 on grids, and 25 and 82 without. In the simulator, a 9 ms window whose core stalls for good takes under 12 ms.
 
+One d=51 stream was then late in 10 of 56 windows during the 50 s after two nodes returned, on calm hosts. Under the night, each unit's memory grew by 7 to 18 MB past the 16 that it touches at its start. That is four to nine fresh huge pages, at 8 ms each there,
+and a rare window takes about that long to visit every unit. Units now touch 32 MB, and grow by 2 at most. We inferred this cause, and didn't see it on those machines.
+
 Decoding ahead of a window's last round could do only the unpacking and the first part's pairing, a fifth of the work, since a cluster may span the window. We didn't build it.
 
 ## Very large windows

@@ -7,8 +7,9 @@
 namespace seamgrid {
 namespace {
 
-/// The scratch of a window of 100,000 defects, which takes 5 ms on warm memory and up to 60 on fresh.
-constexpr size_t kWarmBytes = size_t{16} << 20;
+/// What a unit needs for Z-basis windows of up to distance 51. On a virtual machine, each fresh huge page
+/// would stall such a window for about 8 ms.
+constexpr size_t kWarmBytes = size_t{32} << 20;
 
 Command::Action configure(CLI::App& app) {
   auto arguments = std::make_shared<pool::UnitArguments>();
