@@ -91,7 +91,7 @@ A plain 10 ms looked free, and costs 14 ms of a budget of 50. Suspicion takes tw
 Resting only while the node talks and no answer is overdue wins most of that back. But in the simulator it saves only 0.2 of 17.7 messages a batch, and the worst lag when a first
 node fails went from 37 to 39 ms, as the mean of nine runs. That is a poor trade. It is in `experiments/fewer-pings.patch`.
 
-## Commits on the next append: not built
+## Commits on the next append: [built later](late-replicas.md#commits-on-the-next-append)
 
 It would save up to 5 of 17.7 messages, the only large part left. A replica that hears of commits late seems behind in `Saved`, puts off cursors past its commit point,
 and delays a consumer that is another client's. So it needs a replica to say whether it can wait, and the writer to tell a hedge's node at once.

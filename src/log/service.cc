@@ -202,7 +202,8 @@ class Service::State {
     Vote cast = vote(store, host, *replica, request);
     if (replica->commit() > commit) note_checked(*replica, cluster.recovered_until);
     if (cast.must_rejoin) return rejoin.stop_voting(*replica);
-    if (cast.needs_repair) repair.request(*replica);
+    if (cast.needs_repair || (cast.lacks_read_rounds && !anti_entropy.is_fed(*replica)))
+      repair.request(*replica);
     if (!cast.reply) return;
     if (const auto* told = std::get_if<Appended>(&*cast.reply);
         told != nullptr && (told->refused || told->full))

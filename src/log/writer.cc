@@ -241,6 +241,7 @@ uint64_t Writer::cost_before(Index index) const {
 }
 
 void Writer::send_append(Follower& follower, Index from, Index to) const {
+  SG_CHECK(oldest() <= std::min(from, commit_) && from <= to && std::max(to, commit_) <= end_.mark.index);
   follower.lacks_commit &= to < commit_;
   Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest(), mark_at(to).hash};
   if (!follower.held) append.resumption = resumption_;

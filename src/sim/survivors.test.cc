@@ -122,5 +122,19 @@ TEST_F(LateMachine, AmongOthersThatAreAllOverloadedGetsEachRoundOnce) {
   EXPECT_LT(waste_in(3s), kMostWaste);
 }
 
+TEST_F(LateMachine, ThatStallsForASecondCopiesNothingThatItsWritersWillSend) {
+  leave_three();
+  limit_links(3'500'000);
+  faults_.push_back(stutter(cluster_, 3, 1s, 4s));
+  waste_in(4s);
+  EXPECT_LT(bytes_.copied / bytes_.needed, kMostWaste);
+}
+
+TEST_F(LateMachine, ThatNoMajorityNeedsCopiesNothingThatItsWritersWillSend) {
+  faults_.push_back(stutter(cluster_, 3, 450ms, 1s));
+  waste_in(2s);
+  EXPECT_EQ(bytes_.copied, 0);
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator

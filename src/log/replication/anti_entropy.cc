@@ -1,6 +1,7 @@
 #include "log/replication/anti_entropy.h"
 
 #include "base/backoff.h"
+#include "base/error.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
 
@@ -190,6 +191,12 @@ Gossip AntiEntropy::gossip_of(Summary summary, const Replica& replica, const Wat
           .cursor_version = replica.votes.cursor.version};
 }
 
+bool AntiEntropy::is_fed(const Replica& replica) const {
+  // As of the last tick, since a pause of this node is no silence of the writer.
+  return replica.standing == Standing::kVoter &&
+         last_tick_ - writer_heard_here(replica, *watches_.at(replica.id)) < kWriterSilentAfter;
+}
+
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   Watch& watch = *watches_.at(replica.id);
   const Time now = host_.now();
@@ -208,14 +215,14 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   const auto is_agreed = [&](NodeId node) { return node == options_.self || contains(watch.agreeing, node); };
   if (replica.has_outrun_cursor() && replica.votes.placement.has_quorum(is_agreed))
     rejoin_.on_cursor_lost(replica);
-  // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
-  const bool is_fed =
-      replica.standing == Standing::kVoter && now - writer_heard_here(replica, watch) < kWriterSilentAfter;
   // A copy could take it past its own rounds, before it knows whether the others ever had them.
   const bool is_too_soon =
       rejoin_.awaits_first_answers(replica) &&
       gossip.summary.released.position > replica.checkpoint_at(replica.commit()).position();
-  if (!is_fed && !is_too_soon && rejoin_.heeds(replica, gossip.summary) &&
+  // A copy of a tail answers no writer, so it can wait until it is committed, or abandoned.
+  const bool is_in_flight =
+      gossip.summary.commit.index <= replica.commit() && now - heard < kWriterSilentAfter;
+  if (!is_fed(replica) && !is_in_flight && !is_too_soon && rejoin_.heeds(replica, gossip.summary) &&
       is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
@@ -246,8 +253,9 @@ void AntiEntropy::tick() {
   if (host_.turns_clients_away()) last_shut_ = now;
   size_t left = std::max(kAttendedInATick, watches_.size() / kTicksForAll);
   for (; left != 0 && !timers_.empty() && timers_.begin()->first <= now; left--) {
-    const StreamId stream = timers_.extract(timers_.begin()).value().second;
+    const auto [due, stream] = timers_.extract(timers_.begin()).value();
     Watch& watch = *watches_.at(stream);
+    SG_CHECK(watch.due == due);
     watch.due = Time::max();
     attend(*store_.find(stream), watch, now);
   }

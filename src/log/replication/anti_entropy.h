@@ -41,6 +41,9 @@ class AntiEntropy {
   /// The replica must have absorbed the gossip's summary.
   void on_gossip(NodeId from, Replica& replica, const Gossip& gossip);
   void tick();
+  /// A writer that reaches this replica will send what it lacks, or else tell it to fetch. A copy would only
+  /// bring a node that is already late the same rounds twice.
+  bool is_fed(const Replica& replica) const;
 
  private:
   /// When a writer or a cursor writer last spoke, be it the owner or a recovery coordinator.
@@ -115,7 +118,7 @@ class AntiEntropy {
   Rejoin& rejoin_;
   SendRequest send_;
   IdMap<std::unique_ptr<Watch>> watches_;
-  std::set<std::pair<Time, StreamId>> timers_;  ///< Of each watch that is ever due.
+  std::set<std::pair<Time, StreamId>> timers_;  ///< Invariant: one for each finite `Watch::due`.
   std::map<StreamId, Coordinator> coordinators_;
   uint64_t coordinator_count_ = 0;
   Time last_tick_ = host_.now();

@@ -1,5 +1,7 @@
 #include "log/replication/extend.h"
 
+#include "base/error.h"
+
 namespace seamgrid::roundlog {
 namespace {
 
@@ -70,6 +72,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
 
   const bool truncates = shared.index < replica.end() && (adopts || shared.index < limit);
   if (truncates && !gate.may_truncate()) return Extended::kDoubted;
+  SG_CHECK(!truncates || shared.index >= replica.commit());
   if (truncates) store.truncate(replica, shared.index);
   store.commit(replica, std::min(commit, shared.index));
   for (Index index = shared.index; index < limit; ++index) {
@@ -78,6 +81,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   }
   store.commit(replica, replica.commit());  // Trims what was released before it came.
   if (adopts) {
+    SG_CHECK(replica.end() >= excerpt.base && replica.end() <= last);
     replica.votes.accepted = excerpt.epoch;
     store.note_change(replica);
   }

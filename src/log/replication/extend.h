@@ -37,6 +37,8 @@ struct Gate {
 
 /// The one way in which a replica's log grows. Entries are taken if they are committed, continue the
 /// replica's own epoch, or let it move to a later one in a single step.
+/// Invariant: no committed entry is dropped, and a log that moves to an epoch has all of its base, and
+/// nothing past the excerpt.
 Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Gate& gate = {});
 
 }  // namespace seamgrid::roundlog

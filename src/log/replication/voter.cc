@@ -1,5 +1,6 @@
 #include "log/replication/voter.h"
 
+#include "base/error.h"
 #include "log/replication/extend.h"
 
 namespace seamgrid::roundlog {
@@ -14,6 +15,10 @@ bool is_within_reach(const Epoch& epoch, const Epoch& promised) {
   const uint64_t attempt = epoch.same_owner(promised) ? promised.attempt : 0;
   return epoch <= promised ||
          (epoch.generation <= promised.generation + kLongestStep && epoch.attempt <= attempt + kLongestStep);
+}
+
+Vote lacks_read(const Epoch& epoch) {
+  return {.reply = NotHere{epoch, /*lacks_read=*/true}, .lacks_read_rounds = true};
 }
 
 struct Voter {
@@ -116,7 +121,7 @@ struct Voter {
     CursorCopy& copy = replica.votes.cursor;
     if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
       return *denial;
-    if (!replica.reaches(claim.read)) return {NotHere{claim.epoch, /*lacks_read=*/true}, true};
+    if (!replica.reaches(claim.read)) return lacks_read(claim.epoch);
     const Mark read = replica.mark_covering(copy.cursor.progress.position.round);
     return {CursorClaimed{claim.epoch, copy.version, copy.cursor, read}};
   }
@@ -125,9 +130,9 @@ struct Voter {
     CursorCopy& copy = replica.votes.cursor;
     if (save.cursor.state.size() > kMaxCursorBytes) return {};
     if (auto denial = promise(copy.promised, copy.version.epoch, save.version.epoch)) return *denial;
-    if (!replica.reaches(save.read)) return {NotHere{save.version.epoch, /*lacks_read=*/true}, true};
+    if (!replica.reaches(save.read)) return lacks_read(save.version.epoch);
     if (save.version > copy.version) {
-      if (must_copy_first(save.cursor.progress)) return {.needs_repair = true};
+      if (must_copy_first(save.cursor.progress)) return {.lacks_read_rounds = true};
       copy = {save.version.epoch, save.version, save.cursor};
       store.save_state(replica);
       store.note_change(replica);
@@ -137,7 +142,7 @@ struct Voter {
   }
 
   Vote operator()(const Release& release) const {
-    if (must_copy_first(release.progress)) return {.needs_repair = true};
+    if (must_copy_first(release.progress)) return {.lacks_read_rounds = true};
     // Unlike the cursor that it follows, it has no mark to show whose rounds were read.
     const Votes& votes = replica.votes;
     if (release.progress > std::max(votes.released, votes.cursor.cursor.progress) &&
@@ -155,7 +160,14 @@ std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId str
 }
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {
-  return std::visit(Voter{store, host, replica}, request.body);
+  const Votes& votes = replica.votes;
+  SG_CHECK(replica.standing == Standing::kVoter && request.placement == votes.placement.version);
+  const auto [promised, accepted, cursor, commit] =
+      std::tuple(votes.promised, votes.accepted, votes.cursor.version, replica.commit());
+  Vote cast = std::visit(Voter{store, host, replica}, request.body);
+  SG_CHECK(votes.promised >= promised && votes.cursor.version >= cursor && replica.commit() >= commit);
+  SG_CHECK(votes.accepted == accepted || (votes.accepted > accepted && votes.accepted == votes.promised));
+  return cast;
 }
 
 }  // namespace seamgrid::roundlog

@@ -92,6 +92,7 @@ void Journal::finish_write(const std::string& error) {
 
 void Journal::when_synced(uint64_t frame, std::function<void()> action) {
   if (frame <= synced_frame_) return action();
+  SG_CHECK(frame <= open_frame());
   (frame == open_frame() ? after_open_ : after_written_).push_back(std::move(action));
 }
 

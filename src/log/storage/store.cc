@@ -88,6 +88,7 @@ void Store::save_state(Replica& replica) {
 }
 
 void Store::append(Replica& replica, const Entry& entry, const Mark& mark, Index commit) {
+  SG_CHECK(mark.index == replica.end() + 1);
   const Blob& payload = entry.batch.defects;
   replica.push({.extent = entry.batch.extent,
                 .closes = entry.closes,
