@@ -5,13 +5,10 @@
 #include "base/error.h"
 #include "base/pack.h"
 #include "log/health.h"
-#include "log/replication/abandonment.h"
-#include "log/replication/anti_entropy.h"
-#include "log/replication/doubts.h"
-#include "log/replication/held_probes.h"
-#include "log/replication/left_out.h"
+#include "log/placer.h"
 #include "log/replication/voter.h"
 #include "log/replication/waiting_writers.h"
+#include "log/storage/readers.h"
 #include "log/storage/reclaimer.h"
 #include "log/storage/scrubber.h"
 
@@ -44,23 +41,27 @@ class Service::State {
         scrubber(options, store, host.now()),
         peers(options, store, host,
               {.on_return = [this](NodeId node) { anti_entropy.on_peer_return(node); },
-               .on_old_disk = [this](bool may_have_twin) { on_old_disk(may_have_twin); }}),
+               .on_old_disk = [this](bool may_have_twin) { placer.on_old_disk(may_have_twin); }}),
         repair(options, store, host, peers),
         waiting_writers(store, host),
         held_probes(store, host, repair),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
         doubts(store, peers, cluster),
+        learner(options, store, host, cluster, repair, rejoin, doubts),
         left_out(store, host, peers, doubts),
         abandonment(options, host, peers),
         anti_entropy(options, store, host, peers, repair, rejoin,
                      [this](NodeId to, const Request& request) { send_to_node(to, request); }),
-        health(options.self, store, host, peers, repair, mender) {
+        health(options.self, store, host, peers, repair, mender),
+        placer(options, store, host, cluster,
+               {peers, repair, held_probes, rejoin, learner, left_out, abandonment, anti_entropy}),
+        readers(store, host) {
     for (const auto& [id, replica] : store.replicas()) anti_entropy.on_new_placement(id);
   }
 
-  /// Whether the journal is known to be this cluster's. Until then nothing is read from it or written to it.
-  bool is_at_home() { return cluster.identity != 0 && store.node().cluster == cluster.identity; }
+  bool is_at_home() { return placer.is_at_home(); }
+  Replica* find(StreamId stream) { return placer.find(stream); }
 
   void set_cluster(const ClusterInfo& info) {
     if (!std::exchange(has_cluster, true)) supply_checks(info.recovered_until);
@@ -89,55 +90,10 @@ class Service::State {
     }
   }
 
-  /// Null unless it may be served.
-  Replica* find(StreamId stream) { return is_at_home() ? store.find(stream) : nullptr; }
-
   /// A disk far behind would make every queue grow, so the node is deaf until it recovers.
   bool is_deaf() {
     return !is_at_home() || store.journal().failed() ||
            store.journal().unsynced_bytes() > 2 * options.unsynced_bytes;
-  }
-
-  void place(StreamId stream, const Placement& placement) {
-    Replica* replica = find(stream);
-    if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
-    if (replica != nullptr) return place_copy(*replica, placement);
-    if (!placement.has(options.self)) {
-      if (const Replica* displaced = find(stream))
-        store.give_up(*displaced);  // Another history's, of that id.
-      return remove(stream);
-    }
-    if (!current_revision) {
-      unplaced[stream] = placement;
-      return;
-    }
-    // The catalog didn't give this node the stream when this run began, so no earlier vote can matter.
-    adopt(stream, placement, placement.version > *current_revision ? Standing::kVoter : Standing::kLost);
-  }
-
-  void place_copy(Replica& replica, const Placement& placement) {
-    Votes& votes = replica.votes;
-    if (placement.version < votes.placement.version) {
-      // A catalog that only lags never has a recovery between its record and the journal's.
-      if (votes.placement.version > cluster.recovered_until || votes.missed_by >= cluster.recovered_until)
-        return;
-      spdlog::error("the catalog lacks a move of stream {}, which waits for `seamgrid recover`", replica.id);
-      votes.missed_by = cluster.recovered_until;
-      return store.save_state(replica);
-    }
-    if (disputes(replica, placement)) return;
-    Blob label = host.label_of(replica.id);
-    if (label.size() != 0 && std::exchange(replica.label, label) != label) store.save_state(replica);
-    learn_placement(replica, placement);
-    if (!placement.has(options.self)) left_out.begin(replica, cluster.recovered_until);
-  }
-
-  bool is_missed(const Replica& replica) const {
-    return replica.votes.missed_by != 0 && replica.votes.missed_by >= cluster.recovered_until;
-  }
-
-  bool disputes(const Replica& replica, const Placement& later) const {
-    return is_missed(replica) && later.version >= replica.votes.missed_by;
   }
 
   void accept_losses(const FormerHolders& former_holders) {
@@ -145,41 +101,18 @@ class Service::State {
       if (!left_out.is_given_up(stream)) continue;
       spdlog::warn("stream {} has gone on without the rounds that this node kept of it", stream);
       store.keep_copy();
-      remove(stream);
+      placer.remove(stream);
     }
     rejoin.accept_losses(former_holders);
     // What a peer once said was committed may be among the losses. If it isn't, the peer will say so again.
     for (auto& [id, replica] : store.replicas()) {
       replica.peers_commit = {};
-      if (replica.standing != Standing::kVoter || !replica.has_quorum_gone_back() || is_missed(replica))
+      if (replica.standing != Standing::kVoter || !replica.has_quorum_gone_back() ||
+          learner.is_missed(replica))
         continue;
       replica.awaits_outcome = true;
       store.note_change(replica);
     }
-  }
-
-  void remove(StreamId stream) {
-    unplaced.erase(stream);
-    if (!is_at_home()) return;
-    left_out.forget(stream);
-    abandonment.forget(stream);
-    rejoin.forget(stream);
-    held_probes.forget(stream);
-    anti_entropy.forget(stream);
-    if (Replica* replica = store.find(stream)) {
-      store.drop(*replica);
-      peers.part();
-    }
-  }
-
-  void catalog_is_current(uint64_t revision) {
-    if (current_revision) return;
-    current_revision = revision;
-    rejoin.catalog_is_current();
-    const Standing standing = store.node().knows_all_streams ? Standing::kRestarted : Standing::kLost;
-    for (const auto& [stream, placement] : std::exchange(unplaced, {}))
-      adopt(stream, placement, placement.version > revision ? Standing::kVoter : standing);
-    note_all_streams_known();
   }
 
   template <class Respond>
@@ -200,7 +133,7 @@ class Service::State {
     if (append && (append->base != 0 || !append->entries.empty()) && !host.has_model(request.stream)) return;
     const Index commit = replica->commit();
     Vote cast = vote(store, host, *replica, request);
-    if (replica->commit() > commit) note_checked(*replica, cluster.recovered_until);
+    if (replica->commit() > commit) learner.note_checked(*replica, cluster.recovered_until);
     if (cast.must_rejoin) return rejoin.stop_voting(*replica);
     if (cast.needs_repair || (cast.lacks_read_rounds && !anti_entropy.is_fed(*replica)))
       repair.request(*replica);
@@ -273,37 +206,13 @@ class Service::State {
     if (replica == nullptr) return;
     abandonment.on_response(from, response);
     rejoin.on_response(from, *replica, response);
-    if (left_out.on_response(from, *replica, response)) remove(response.stream);
+    if (left_out.on_response(from, *replica, response)) placer.remove(response.stream);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
-    if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
-    // Only its peers' answers can tell whether they went on from old disks while it didn't hear them.
-    const auto must_ask = [&] {
-      return replica->has_missed_resumption(copy.summary) &&
-             (replica->standing == Standing::kVoter || rejoin.awaits_first_answers(*replica));
-    };
-    if (would_skip(*replica, copy)) {
-      if (must_ask()) return rejoin.stop_voting(*replica);
-      before_skip(*replica, copy.summary);
-    }
-    bool keeps_tail = false;
-    const auto may_truncate = [&] {
-      keeps_tail = must_ask();
-      if (!keeps_tail) before_drop(*replica, copy.summary);
-      return !keeps_tail;
-    };
-    const Mark end = replica->mark_at(replica->end());
-    const bool skips = is_past_log(*replica, copy);
-    // Between lost replicas, entries may fill holes.
-    if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
-      repair.on_copy(from, *replica, copy, {.may_truncate = may_truncate});
-    if (replica->mark_at(replica->end()) != end) take_resumption(*replica, copy.summary, skips);
-    if (keeps_tail) rejoin.stop_voting(*replica);
-    take_cursors(*replica, copy.summary);
-    rejoin.advance(*replica);
+    learner.take_copy(from, *replica, copy);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
     std::visit([&](const auto& body) { on(from, body); }, message);
@@ -311,7 +220,7 @@ class Service::State {
 
   void tick() {
     if (!std::exchange(started, true)) {
-      for (auto& [id, replica] : store.replicas()) take_up(replica);
+      for (auto& [id, replica] : store.replicas()) placer.take_up(replica);
     }
     health.tick();
     peers.tick();
@@ -361,14 +270,13 @@ class Service::State {
   Rejoin rejoin;
   ClusterInfo cluster;
   Doubts doubts;
+  Learner learner;
   LeftOut left_out;
   Abandonment abandonment;
   AntiEntropy anti_entropy;
   Health health;
-  /// The catalog's, at some moment of this run. No earlier run can have voted on anything placed after it.
-  std::optional<uint64_t> current_revision;
-  std::map<StreamId, Placement> unplaced;  ///< Waiting for `current_revision`.
-  std::set<std::pair<StreamId, Index>> loading_for_readers;
+  Placer placer;
+  Readers readers;
   std::string failure;
   uint64_t identity_frame = 0;  ///< Has the identity, if this run gave the journal one.
 
@@ -387,247 +295,17 @@ class Service::State {
     }
   }
 
-  uint64_t last_recovery(const Summary& other) const {
-    return std::max(cluster.recovered_until, other.checked_after);
-  }
-
-  /// The replica's log has just been seen to be the voters'.
-  void note_checked(Replica& replica, uint64_t recovered_until) {
-    Votes& votes = replica.votes;
-    const bool is_noted =
-        votes.checked_after >= recovered_until && votes.gone_back.empty() && votes.earlier_replicas.empty();
-    if (is_noted || is_missed(replica)) return;
-    votes.checked_after = std::max(votes.checked_after.value_or(0), recovered_until);
-    votes.gone_back.clear();
-    votes.earlier_replicas.clear();
-    replica.awaits_outcome = false;
-    store.save_state(replica);
-  }
-
-  /// Two replicas with one number drop their entries for each other's. So it passes only between voters, once
-  /// each has the other's log.
-  void learn_resumption(Replica& replica, const Summary& other) {
-    if (other.resumption <= replica.votes.resumption || other.standing != Standing::kVoter ||
-        replica.standing != Standing::kVoter || replica.is_left_out) {
-      return;
-    }
-    // While the stream is written, gossip is always behind.
-    auto& [heard, end] = replica.heard_resumption;
-    if (other.resumption > heard) replica.heard_resumption = {other.resumption, replica.end()};
-    if (!replica.holds(other.end) || other.end.index < std::min(end, replica.end())) return;
-    replica.votes.resumption = other.resumption;
-    store.save_state(replica);
-  }
-
-  /// The number goes with the entries: the replica's log has just become a part of the source's.
-  void take_resumption(Replica& replica, const Summary& source, bool has_skipped) {
-    Votes& votes = replica.votes;
-    if (has_skipped) votes.committed_under.clear();
-    replica.learn_past_of(source);
-    const bool is_other = source.resumption && source.resumption != votes.resumption;
-    if (is_other) votes.resumption = source.resumption;
-    if (is_other || has_skipped) store.save_state(replica);
-  }
-
-  /// Whether the copy would take a whole replica past its rounds, with no mark to compare them by.
-  bool would_skip(const Replica& replica, const Copy& copy) const {
-    return replica.end() != 0 && replica.standing != Standing::kLost && rejoin.heeds(replica, copy.summary) &&
-           is_past_log(replica, copy);
-  }
-
-  /// Sets its rounds aside if the source may never have had them.
-  void before_skip(Replica& replica, const Summary& source) {
-    if (rejoin.accepts_losses(replica.id)) return store.keep_copy();  // The operator has been told.
-    const bool went_back = (rejoin.take_news_of_old_disks(replica) || replica.may_be_forsaken_by(source)) &&
-                           !rejoin.is_continued(replica, source);
-    if (!went_back && !replica.is_unchecked(last_recovery(source))) return before_drop(replica, source);
-    store.give_up(replica);
-    replica.votes.checked_after = last_recovery(source);
-    join_history(replica, source);
-  }
-
-  /// For entries that the source's log isn't known to have. They may have been acknowledged, even if the
-  /// replica never heard so.
-  void before_drop(Replica& replica, const Summary& source) {
-    if (replica.standing == Standing::kLost || !replica.has_missed_resumption(source)) return;
-    if (rejoin.accepts_losses(replica.id)) return store.keep_copy();
-    if (!rejoin.is_continued(replica, source))
-      doubts.weigh(replica, [&](NodeId node) { return rejoin.has_answered(replica, node); });
-    join_history(replica, source);
-  }
-
-  /// The replica's entries are accounted for. The change to its log saves this.
-  static void join_history(Replica& replica, const Summary& source) {
-    if (source.resumption) replica.votes.resumption = source.resumption;
-    replica.votes.gone_back.clear();
-    replica.votes.earlier_replicas.clear();
-    replica.votes.kept_from.reset();
-    replica.awaits_outcome = false;
-  }
-
   void send_to_node(NodeId node, PeerMessage message) {
     if (node != options.self) return peers.send(node, message);
     to_self.push_back(std::move(message));
   }
 
-  /// False if the replica is of another stream with the same id.
-  bool take_token(Replica& replica, Token token) {
-    Token& held = replica.votes.placement.token;
-    if (held != 0 || token == 0) return held == token;
-    held = token;
-    store.save_state(replica);
-    return true;
-  }
-
-  void adopt(StreamId stream, const Placement& placement, Standing standing) {
-    if (const Replica* displaced = store.find(stream)) {
-      spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
-      store.give_up(*displaced);
-      remove(stream);
-      standing = Standing::kLost;
-    }
-    // A recovery may bring back a stream that this disk, or the catalog that this run first read, never had.
-    if (placement.version <= cluster.recovered_until) standing = Standing::kLost;
-    Replica& replica = store.create(stream, placement, standing, host.label_of(stream));
-    note_checked(replica, cluster.recovered_until);
-    if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host.now();
-    take_up(replica);
-    if (placement.version != stream) repair.request(replica);
-  }
-
-  void take_up(Replica& replica) {
-    peers.meet(replica.votes.placement);
-    anti_entropy.on_new_placement(replica.id);
-    if (is_newcomer(replica.votes.placement, options.self)) anti_entropy.announce(replica);
-    if (replica.standing != Standing::kVoter) held_probes.expect(replica.id);
-    rejoin.begin(replica);
-    store.note_change(replica);
-  }
-
-  void learn_placement(Replica& replica, const Placement& placement) {
-    if (placement.version <= replica.votes.placement.version || disputes(replica, placement)) return;
-    if (placement.has(options.self)) left_out.forget(replica.id);
-    if (replica.end() != 0 && placement.replicas != replica.holders())
-      replica.votes.earlier_replicas = replica.holders();
-    SG_CHECK(placement.token == replica.votes.placement.token);
-    replica.votes.placement = placement;
-    peers.part();
-    store.save_state(replica);
-    take_up(replica);
-  }
-
-  void on_old_disk(bool may_have_twin) {
-    store.distrust();
-    rejoin.distrust_votes(may_have_twin);
-    if (current_revision) note_all_streams_known();
-  }
-
-  void note_all_streams_known() {
-    if (!std::exchange(store.node().knows_all_streams, true)) store.save_node();
-  }
-
-  bool is_full() { return store.journal().bytes() >= host.journal_room(); }
-
-  static Progress furthest_read(const Summary& other) {
-    return std::max(other.released, other.cursor ? other.cursor->cursor.progress : Progress{});
-  }
-
-  /// A cursor passes only with its rounds. Or the replica might yet copy another history's, which it would
-  /// hide.
-  bool must_copy_first(const Replica& replica, const Summary& other) {
-    if (other.commit.index <= replica.commit()) return false;
-    const Round committed = replica.checkpoint_at(replica.commit()).position().round;
-    return rejoin.accepts_losses(replica.id) || furthest_read(other).position.round > committed;
-  }
-
-  /// Returns whether a promise or the cursor has grown.
-  bool take_progress(Replica& replica, const Summary& other) {
-    Votes& votes = replica.votes;
-    bool grew = false;
-    const auto raise = [&](auto& mine, const auto& theirs) {
-      if (theirs <= mine) return false;
-      mine = theirs;
-      return grew = true;
-    };
-    raise(votes.promised, other.promised);
-    if (other.cursor) raise(votes.cursor.promised, other.cursor->promised);
-    if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
-    if (replica.commit() >= replica.peers_commit.first)
-      replica.peers_commit = {other.commit.index, host.now()};
-    if (must_copy_first(replica, other)) {
-      // It can copy nothing until it has room.
-      if (is_full() && !rejoin.accepts_losses(replica.id))
-        store.make_room(replica, other.released.first_needed);
-      return grew;
-    }
-    if (other.cursor) {
-      SavedCursor lesser = other.cursor->cursor;
-      // One that is behind a release is out of date, or from another history: no match for one that isn't.
-      const bool accepts_losses = rejoin.accepts_losses(replica.id);
-      const bool goes_back =
-          lesser.progress < votes.released && votes.released <= votes.cursor.cursor.progress;
-      if ((!goes_back || accepts_losses) && raise(votes.cursor.version, other.cursor->version))
-        std::swap(votes.cursor.cursor, lesser);
-      // Versions from two histories say nothing, and the rounds before the further cursor may be gone.
-      if (lesser.progress > votes.cursor.cursor.progress && accepts_losses) {
-        votes.cursor.cursor = lesser;
-        raise(votes.cursor.version.sequence, votes.cursor.version.sequence + 1);
-      }
-    }
-    if (has_read_same_rounds(replica, other) || is_full()) {
-      store.trust_releases(replica, other.released);
-    } else if (furthest_read(other) > votes.released) {
-      store.doubt_releases(replica);
-    }
-    store.release(replica, other.released);
-    return grew;
-  }
-
-  /// Those that `take_progress` passed over, while the replica lacked the log that it has just copied.
-  void take_cursors(Replica& replica, const Summary& source) {
-    if (rejoin.is_undecided(replica)) return;
-    std::vector<Summary> others = rejoin.answers(replica);
-    others.push_back(source);
-    for (const Summary& other : others) {
-      if (replica.contradicts(other) || !rejoin.heeds(replica, other) || !take_progress(replica, other))
-        continue;
-      store.save_state(replica);
-      store.note_change(replica);
-    }
-  }
-
-  /// Whether what the other has released is known to be this replica's rounds.
-  bool has_read_same_rounds(const Replica& replica, const Summary& other) const {
-    if (!replica.has_missed_resumption(other) && !replica.is_unchecked(last_recovery(other))) return true;
-    return replica.holds(other.commit) &&
-           other.released.position <= replica.checkpoint_at(other.commit.index).position();
-  }
-
-  /// Takes from another replica all that only ever grows. Returns this node's replica, if it has one.
+  /// Returns this node's replica, if it has one.
   Replica* absorb(StreamId stream, const Summary& other) {
-    Replica* replica = store.find(stream);
+    Replica* const replica = store.find(stream);
     if (replica == nullptr) return nullptr;
-    Votes& votes = replica->votes;
-    const Incarnation incarnation = votes.incarnations.of(options.self);
-    bool grew = votes.incarnations.merge(other.incarnations);
-    if (replica->contradicts(other)) {
-      rejoin.on_fork(*replica, other);
-    } else if (rejoin.heeds(*replica, other) && !rejoin.is_undecided(*replica)) {
-      grew |= take_progress(*replica, other);
-    }
-    if (other.standing == Standing::kVoter && other.commit == replica->mark_at(replica->end()))
-      note_checked(*replica, last_recovery(other));
-    learn_resumption(*replica, other);
-    if (grew) {
-      store.save_state(*replica);
-      store.note_change(*replica);
-    }
-    // An earlier run began to rejoin under a higher number, so that writers would ignore this one's votes.
-    if (replica->standing == Standing::kVoter && votes.incarnations.of(options.self) > incarnation) {
-      replica->standing = Standing::kRestarted;
-      rejoin.begin(*replica);
-    }
-    learn_placement(*replica, other.placement);
+    learner.absorb(*replica, other);
+    placer.learn_placement(*replica, other.placement);
     return replica;
   }
 
@@ -651,12 +329,12 @@ void Service::set_cluster(const ClusterInfo& cluster) {
 }
 
 void Service::place(StreamId stream, const Placement& placement) {
-  state_->place(stream, placement);
+  state_->placer.place(stream, placement);
   state_->end_turn();
 }
 
 void Service::remove(StreamId stream) {
-  state_->remove(stream);
+  state_->placer.remove(stream);
   state_->end_turn();
 }
 
@@ -667,7 +345,7 @@ void Service::settle_in() {
   const std::unique_ptr<State> foreign = std::move(state_);
   state_ = std::make_unique<State>(foreign->options, foreign->disk, foreign->host);
   state_->set_cluster(foreign->cluster);
-  state_->unplaced = foreign->unplaced;
+  state_->placer.unplaced() = foreign->placer.unplaced();
 }
 
 void Service::begin_as_new(std::function<void()> on_saved) {
@@ -684,7 +362,7 @@ void Service::begin_as_new(std::function<void()> on_saved) {
 
 void Service::catalog_is_current(uint64_t revision) {
   settle_in();
-  state_->catalog_is_current(revision);
+  state_->placer.catalog_is_current(revision);
   state_->end_turn();
 }
 
@@ -704,7 +382,9 @@ std::optional<uint64_t> Service::placement_version(StreamId stream) const {
 
 const Placement& Service::placement(StreamId stream) const { return state_->find(stream)->votes.placement; }
 
-bool Service::catalog_missed_move(StreamId stream) const { return state_->is_missed(*state_->find(stream)); }
+bool Service::catalog_missed_move(StreamId stream) const {
+  return state_->learner.is_missed(*state_->find(stream));
+}
 
 bool Service::has_saved_identity() const {
   return state_->is_at_home() && state_->store.journal().synced_frame() >= state_->identity_frame;
@@ -770,37 +450,9 @@ SavedCursor Service::cursor(StreamId stream) const {
 }
 
 std::optional<RoundBatch> Service::read(ReadPoint& point) {
-  Store& store = state_->store;
   Replica* replica = state_->find(point.stream);
   if (replica == nullptr) throw Error("this node has no copy of stream {}", point.stream);
-  const Round first_round = replica->start().position().round;
-  if (point.next ? point.next->index < replica->first() : point.from < first_round) {
-    throw Error("the stream's rounds before {} are discarded, since its saved cursor has passed them",
-                first_round);
-  }
-  if (point.next && !replica->holds(*point.next)) {
-    if (point.unconfirmed) return std::nullopt;  // The reader is about to find it replaced.
-    throw Error("this node is copying the stream afresh");
-  }
-  const Index index = point.next ? point.next->index : replica->index_of(point.from);
-  if (index >= (point.reads_ahead ? replica->end() : replica->commit()) || replica->slot(index).closes)
-    return std::nullopt;
-  const Slot& slot = replica->slot(index);
-  if (slot.payload) {
-    point.next = Mark{index + 1, slot.hash};
-    if (index >= replica->commit()) point.unconfirmed = point.next;
-    return RoundBatch{slot.extent, *slot.payload};
-  }
-  if (replica->unreadable.contains(index))
-    throw Error("this node's disk can't give round {} just now", slot.extent.first.round);
-  const std::pair wanted(point.stream, index);
-  if (state_->loading_for_readers.insert(wanted).second) {
-    store.load(*replica, index, [state = state_.get(), wanted] {
-      state->loading_for_readers.erase(wanted);
-      if (state->store.find(wanted.first) != nullptr) state->host.on_change(wanted.first);
-    });
-  }
-  return std::nullopt;
+  return state_->readers.read(*replica, point);
 }
 
 std::optional<Mark> Service::committed_mark(const ReadPoint& point) const {
@@ -832,7 +484,7 @@ uint64_t Service::journal_bytes() const { return state_->store.journal().bytes()
 
 ServiceStatus Service::status(std::span<const StreamId> counted) const {
   Store& store = state_->store;
-  const uint32_t catching_up = state_->unplaced.size() + count_catching_up(counted);
+  const uint32_t catching_up = state_->placer.unplaced().size() + count_catching_up(counted);
   std::vector<StreamId> in_doubt = state_->rejoin.streams_in_doubt();
   std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
   std::vector<StreamId> left_out = state_->left_out.streams();
