@@ -20,7 +20,7 @@ struct Spells {
 /// `tamper` sees what each successor finds in the cursor.
 Spells run_in_spells(
     const StreamPlan& plan, std::optional<double> seconds, size_t reads,
-    const std::function<void(StreamFigures&)>& tamper = [](StreamFigures&) {}) {
+    const std::function<void(StreamFigures&)>& tamper = [](StreamFigures&) {}, Duration stagger = {}) {
   FakeCluster cluster;
   cluster.unread_bound = 150;
   cluster.plant("s", plan.device->model, {});
@@ -39,7 +39,7 @@ Spells run_in_spells(
         workers);
     // Each tick seems a while later than the last, so each saves the cursor.
     for (Time now = Clock::now(); !stream.is_over() && !cluster.has_stopped_at_cursor("s"); now += 2s) {
-      stream.tick(now, clock);
+      stream.tick(now, clock.staggered(stagger));
       std::this_thread::yield();
     }
     workers.stop();
@@ -94,6 +94,17 @@ TEST(JobStream, AnEndlessShotAndALastShotThatIsSealedEndWhereTheyWould) {
     EXPECT_EQ(expected.wrong, 0);
     EXPECT_EQ(counts(run_in_spells(plan, 0.531, 1).figures.checker.deliveries), counts(expected));
   }
+}
+
+TEST(JobStream, ThatIsStaggeredHasTheSameRoundsAndDatesLateOnesByTheRunsStart) {
+  const StreamPlan plan = small_plan(70, 1000);
+  const StreamFigures staggered = run_in_spells(
+                                      plan, 0.531, 3, [](StreamFigures&) {}, 30min + 123ns)
+                                      .figures;
+  EXPECT_EQ(counts(staggered.checker.deliveries),
+            counts(run_in_spells(plan, 0.531, SIZE_MAX).figures.checker.deliveries));
+  EXPECT_GE(staggered.late.spells().at(0).first * LateRounds::kTick, 1h);
+  EXPECT_LT(staggered.age.max(), 45min);
 }
 
 /// A stream on which one generator has left rounds and their corrections.

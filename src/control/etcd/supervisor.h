@@ -71,6 +71,15 @@ class EtcdSupervisor {
   void restore(Catalog catalog) { to_restore_.set(std::make_shared<const Catalog>(std::move(catalog))); }
 
  private:
+  static constexpr std::string_view kDiverged =
+      "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
+
+  /// Such a failure says nothing against etcd's data, which may be needed for a quorum once there is room.
+  bool is_lack_of_room(const std::string& failure) {
+    return failure.find("no space left on device") != std::string::npos ||
+           failure.find("disk quota exceeded") != std::string::npos;
+  }
+
   /// What one node's etcd said, with a quorum behind it.
   struct Quorum {
     Member endpoint;

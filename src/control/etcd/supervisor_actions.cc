@@ -1,0 +1,137 @@
+// How an `EtcdSupervisor` carries out what `MembershipRules` has decided, or a recovery has ordered.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "control/etcd/supervisor.h"
+
+namespace seamgrid {
+namespace {
+
+using Kind = MembershipAction::Kind;
+using Policy = MembershipPolicy;
+
+}  // namespace
+
+// Once every member runs this program, so do the voters. So only they ask, and the others stay at rest.
+void EtcdSupervisor::raise_version() {
+  if (quorum_->head.version >= kProgramVersion || !server_.running()) return;
+  if (!answers_) survey();
+  std::set<NodeId> upgraded{self_.id};
+  for (const auto& [id, report] : *answers_) {
+    if (report.program >= kProgramVersion) upgraded.insert(id);
+  }
+  if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
+}
+
+void EtcdSupervisor::begin_start(bool from_data) {
+  starting_ = true;
+  learning_ = founding_ = false;
+  store_ = StoreCheck::kPending;
+  found_revision_ = 0;
+  unusable_until_ = {};
+  if (from_data) return;
+  data_is_new_ = true;
+  data_base_ = newest_base_;
+  next_start_ = host_.now() + Policy::kStartSpacing;
+}
+
+void EtcdSupervisor::act(const MembershipAction& action) {
+  if ((action.kind == Kind::kRestart || action.kind == Kind::kResume) && host_.now() < next_restart_) return;
+  switch (action.kind) {
+    case Kind::kNone:
+      if (quorum_->head.revision != 0) {
+        raise_version();
+      } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
+                 majority_of(std::min(nodes_.size(), kMaxVoters))) {
+        ClusterVersion version = kProgramVersion;
+        for (const auto& [id, report] : *answers_) version = std::min(version, report.program);
+        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version));
+      }
+      break;
+    case Kind::kWait:
+    case Kind::kFail:
+      break;
+    case Kind::kFound:
+      if (host_.now() < next_start_) break;
+      spdlog::info("etcd: founding a new cluster");
+      begin_start(/*from_data=*/false);
+      founding_ = true;
+      server_.found();
+      break;
+    case Kind::kRestart:
+      etcd_.barrier(quorum_->endpoint);
+      [[fallthrough]];
+    case Kind::kResume:
+      spdlog::info("etcd: starting from this disk{}", quorum_ ? "" : ", since a majority have no quorum");
+      begin_start(/*from_data=*/true);
+      server_.restart();
+      break;
+    case Kind::kStop:
+      spdlog::info("etcd: stopping, since {}", data_is_old() ? "its data is old"
+                                               : store_ == StoreCheck::kDamaged
+                                                   ? "its store is damaged: " + damage_
+                                                   : "it isn't doing its part");
+      if (std::exchange(starting_, false)) unusable_until_ = host_.now() + Policy::kRetryDataAfter;
+      server_.stop();
+      break;
+    case Kind::kRemove:
+      etcd_.remove(quorum_->endpoint, action.member);
+      spdlog::info("etcd: removed member {:x}", action.member);
+      break;
+    case Kind::kWipe:
+      server_.wipe();
+      break;
+    case Kind::kJoin: {
+      if (host_.now() < next_start_) break;
+      next_start_ = host_.now() + Policy::kStartSpacing;
+      const std::vector<EtcdMember> members = etcd_.add_learner(quorum_->endpoint, self_);
+      begin_start(/*from_data=*/false);
+      learning_ = true;
+      joined_at_revision_ = quorum_->head.revision;
+      server_.join(members);
+      spdlog::info("etcd: joined as a learner");
+      break;
+    }
+    case Kind::kPromote:
+      etcd_.has_leader(self_);  // etcd itself only checks that the log has arrived, not that it has started.
+      if (action.displaced != 0) displace(action.displaced);
+      etcd_.promote(quorum_->endpoint, action.member);
+      spdlog::info("etcd: caught up, and now a voter");
+      break;
+  }
+}
+
+// Through another voter, so that the promotion can follow at once.
+void EtcdSupervisor::displace(uint64_t voter) {
+  const auto stays = [&](const RaftMember& member) {
+    return member.id != voter && !member.learner && member.node;
+  };
+  const auto other = std::ranges::find_if(quorum_->membership, stays);
+  SG_CHECK(other != quorum_->membership.end());
+  quorum_->endpoint = nodes_.at(*other->node);
+  etcd_.remove(quorum_->endpoint, voter);
+  spdlog::info("etcd: removed member {:x}, which shares a rack or a machine with another", voter);
+}
+
+void EtcdSupervisor::continue_restoring(const Catalog& catalog) {
+  if (!founding_ || data_base_ != catalog.lineage.base) {
+    spdlog::warn("etcd: founding a new cluster with the recovered catalog");
+    newest_base_ = catalog.lineage.base;
+    quorum_.reset();
+    server_.set_aside();
+    begin_start(/*from_data=*/false);
+    founding_ = true;
+    server_.found();
+  }
+  publish({.kind = Kind::kWait, .reason = "writing the recovered catalog"});
+  // One that fails its conditions was committed by an earlier attempt.
+  if (founding_) {
+    for (const EtcdTransaction& transaction : keys_.restoring(catalog)) etcd_.commit(self_, transaction);
+  }
+  to_restore_.set(nullptr);
+}
+
+}  // namespace seamgrid

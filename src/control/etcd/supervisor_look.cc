@@ -1,0 +1,198 @@
+// How an `EtcdSupervisor` finds a quorum whose catalog it can follow.
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "catalog/edit.h"
+#include "catalog/history.h"
+#include "catalog/record.h"
+#include "catalog/recovery.h"
+#include "control/etcd/supervisor.h"
+#include "control/own_place.h"
+
+namespace seamgrid {
+namespace {
+
+using Policy = MembershipPolicy;
+
+}  // namespace
+
+bool EtcdSupervisor::may_stand_by() const {
+  if (rank() < Policy::kCandidates || server_.running() || server_.has_data()) return false;
+  return host_.now() - restless_since_.value_or(host_.now()) <
+         Policy::kStandByFor + Policy::kJoinStagger * rank();
+}
+
+void EtcdSupervisor::look() {
+  disk_ = host_.disk_age();
+  standing_by_ = may_stand_by();
+  answers_.reset();
+  fault_.clear();
+  std::optional<Quorum> previous = std::exchange(quorum_, std::nullopt);
+  if (previous) last_quorum_ = host_.now();  // A loss counts from when it is noticed.
+  if (const std::optional<NodeId> suspect = suspect_.exchange(std::nullopt)) {
+    if (suspect == self_.id) next_store_check_ = {};
+    previous.reset();
+    ++endpoint_turn_;
+  }
+
+  if (server_.running() && !learning_ && !data_is_old() && read_quorum(self_)) {
+    check_store();
+    if (store_ != StoreCheck::kSound) quorum_.reset();
+  }
+  if (!quorum_ && previous && previous->endpoint.id != self_.id)
+    read_quorum(previous->endpoint, &previous->head);
+  if (!quorum_) {
+    survey();
+    std::vector<Member> serving;
+    for (const auto& [id, report] : *answers_) {
+      if (report.serving) serving.push_back(nodes_.contains(id) ? nodes_.at(id) : cluster_.node(id));
+    }
+    for (size_t tried = 0; tried < serving.size() && !quorum_ && !halted_; ++tried) {
+      read_quorum(serving[(endpoint_turn_ + tried) % serving.size()]);
+    }
+  }
+  if (quorum_ && learning_ && server_.running()) check_store();
+}
+
+void EtcdSupervisor::survey() {
+  // An old disk may know no node that is still there, and an old cluster file likewise.
+  std::map<NodeId, Member> asked = nodes_;
+  if (!quorum_) asked.merge(cluster_.members());
+  asked.erase(self_.id);
+  if (standing_by_) {
+    for (const NodeId id : turns() | std::views::drop(Policy::kCandidates)) {
+      if (!voters_.contains(id)) asked.erase(id);
+    }
+  }
+  answers_ = host_.survey(asked);
+  // Another cluster's disk has other addresses for the file's ids, and so may an old one. Those machines
+  // count only for telling which it is.
+  std::map<NodeId, Member> elsewhere = quorum_ ? std::map<NodeId, Member>() : cluster_.members();
+  std::erase_if(elsewhere, [&](const auto& node) {
+    return !asked.contains(node.first) || asked.at(node.first).address() == node.second.address();
+  });
+  std::map<NodeId, EtcdReport> of_the_file;
+  if (!elsewhere.empty()) of_the_file = host_.survey(elsewhere);
+  std::vector<EtcdReport> heard;
+  if (!quorum_) {
+    std::ranges::copy(*answers_ | std::views::values, std::back_inserter(heard));
+    std::ranges::copy(of_the_file | std::views::values, std::back_inserter(heard));
+    of_the_file.insert(answers_->begin(), answers_->end());
+  }
+  if (is_outnumbered(copy_.head().identity, cluster_, of_the_file)) {
+    server_.stop();
+    host_.on_foreign();  // On a full disk it throws, and the next step tries again.
+    halted_ = true;
+  }
+
+  const uint64_t identity = copy_.head().identity;
+  std::erase_if(*answers_, [&](const auto& answer) {
+    return identity != 0 && answer.second.identity != 0 && answer.second.identity != identity;
+  });
+  for (const auto& [id, report] : *answers_) {
+    if (identity != 0 && report.identity != 0) newest_base_ = std::max(newest_base_, report.newest_base);
+  }
+  for (const EtcdReport& report : heard) {
+    if (identity == 0 || report.identity != identity || report.revision <= nodes_revision_) continue;
+    nodes_ = report.members;
+    nodes_revision_ = report.revision;
+  }
+  std::erase_if(*answers_, [&](const auto& answer) {
+    return !nodes_.contains(answer.first) && !cluster_.members().contains(answer.first);
+  });
+}
+
+bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
+  const Catalog own = copy_.head();  // Before the read, so that the follower can't have passed it.
+  Quorum quorum{node};
+  std::vector<EtcdMember> members;
+  try {
+    // In this order: the first read brings the membership up to date, and every member is younger than its
+    // node.
+    quorum.head = keys_.read(etcd_.list(node, {keys_.metadata()}));
+    members = etcd_.members(node);
+    const bool is_unchanged = last_head != nullptr && !server_.running() && last_head->revision != 0 &&
+                              last_head->revision == quorum.head.revision;
+    quorum.head.members =
+        is_unchanged ? last_head->members : keys_.read(etcd_.list(node, {keys_.members()})).members;
+    if (!accept(node, own, quorum.head)) return false;
+  } catch (const Unavailable&) {
+    return false;
+  } catch (const UnreadableFormat& error) {
+    fault_ = error.what();
+    return false;
+  } catch (const Error& error) {
+    if (node.id == self_.id) std::tie(store_, damage_) = std::pair(StoreCheck::kDamaged, error.what());
+    return false;
+  }
+  if (quorum.head.revision != 0) {
+    nodes_ = quorum.head.members;
+    nodes_revision_ = quorum.head.revision;
+    strangers_.clear();
+  }
+  voters_.clear();
+  for (const EtcdMember& listed : members) {
+    RaftMember& member =
+        quorum.membership.emplace_back(RaftMember{.id = listed.id, .learner = listed.learner});
+    for (const auto& [id, known] : nodes_) {
+      if (etcd_peer_address(known) == listed.peer_address) member.node = id;
+    }
+    if (member.node) voters_.insert(*member.node);
+    if (member.node == self_.id) learning_ = member.learner;
+    // A learner may be sent this member's store.
+    if (member.learner && std::exchange(last_learner_, member.id) != member.id) next_store_check_ = {};
+  }
+  std::ranges::sort(quorum.membership);
+  quorum_ = std::move(quorum);
+  fault_.clear();
+  return true;
+}
+
+bool EtcdSupervisor::accept(const Member& node, const Catalog& own, const Catalog& head) {
+  if (head.revision == 0)
+    return nodes_revision_ == 0 && own.revision == 0;  // Else another's etcd has the port.
+  if (head.lineage.base < newest_base_) return false;
+  const Ancestry found = ancestry(own, head);
+  if (found == Ancestry::kForeign) return false;
+  if (found == Ancestry::kDiverged && (!disk_.known_old || node.id == self_.id)) {
+    fault_ = kDiverged;
+    return false;
+  }
+  newest_base_ = head.lineage.base;
+  return found == Ancestry::kDescendant || adopt_catalog_of(node, head.founding);
+}
+
+bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& founding) {
+  const EtcdListing listing = etcd_.list(node, {.prefix = keys_.all(), .timeout = kWholeCatalogTimeout});
+  const IndexedCatalog whole(keys_.read(listing));
+  if (whole->founding != founding) return false;
+  // This node may have been away during the recovery, and be the only one that knows of a revocation.
+  CatalogEdit revocations(keys_, whole, listing.term, self_.id);
+  for (const User& user : copy_.read([&](const IndexedCatalog& copy) { return later_users(*copy, *whole); }))
+    revocations.put(user);
+  const Catalog own = copy_.head();
+  std::map<NodeId, std::string> certificates;
+  if (!own.revoked_machines.empty()) {
+    for (const auto& [id, report] : host_.survey(whole->members)) {
+      if (!report.certificate.empty()) certificates[id] = report.certificate;
+    }
+  }
+  for (const RevokedMachine& machine : later_revocations(own, *whole, certificates))
+    revocations.revoke_machine(machine);
+  for (const RevokedMachine& machine : unknown_revocations(own, *whole))
+    revocations.defer_revocation(machine);
+  if (revocations.writes_wanted() != 0) {
+    etcd_.commit(node, revocations.transaction());
+    return false;
+  }
+  if (node.id != self_.id) {  // First, or after a crash the old data would pass for the new catalog's.
+    starting_ = false;
+    server_.set_aside();
+  }
+  halted_ = !host_.adopt(*whole);
+  return !halted_;
+}
+
+}  // namespace seamgrid
