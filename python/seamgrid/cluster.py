@@ -43,6 +43,7 @@ class Cluster(SavedOnLeaving):
         buffer: int | None = None,
         when_full: WhenFull = "block",
         background: bool = False,
+        low_latency: bool = False,
         user: str = "",
     ) -> Producer:
         """Creates a stream, or resumes it if it exists with the same model, window and rule.
@@ -59,6 +60,7 @@ class Cluster(SavedOnLeaving):
             buffer: The rounds read on either side of a core. Fewer cut the delay, and cost accuracy.
             when_full: Whether appending waits or raises `BacklogFull` while the cluster refuses rounds.
             background: The stream has no clock to keep up with, and yields to those that have.
+            low_latency: For a new stream: its clients and nodes spend CPU time to answer soon.
         """
         if when_full not in get_args(WhenFull):
             raise Error(f"when_full is {when_full!r}; expected 'block' or 'raise'")
@@ -90,6 +92,7 @@ class Cluster(SavedOnLeaving):
             blocks=when_full == "block",
             saves_each_call=is_worker(),
             measurements=circuit.num_measurements if circuit is not None and length == model.rounds else 0,
+            low_latency=low_latency,
         )
         return Producer(opened, Model(opened.model()), circuit)
 
