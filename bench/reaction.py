@@ -1,4 +1,4 @@
-"""Measures how soon one small device, with a round every microsecond, gets its corrections from three local nodes."""
+"""Measures how soon one small, fast device gets its corrections from three local nodes."""
 
 import argparse
 import json
