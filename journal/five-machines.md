@@ -117,3 +117,10 @@ The same faults, on quicker hosts. One run each.
 ## With shorter paths for long windows
 
 Question: do long windows still miss, now that they are sent in parts, cut wider and retried sooner? Only these hosts stall single cores.
+
+3775d5a, one whole run of 300 s on the slower kind of host. Lag was 13 / 36 ms. With three machines 0.25% of the rounds were late, and in the 20 s after the return 0.08%.
+14 streams missed, with or without the 2 s that lacked a majority. The worst twelve have d = 45 or 51. Many of their late windows came on a machine whose host took 20 to 35% for two minutes, to which they had been moved to even out the work.
+
+## With long windows on the steadiest machines
+
+Question: does the target hold now, in three runs of three?
