@@ -132,7 +132,9 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
   for (Units* const lender : lenders_) {
     const Duration per_unit = std::max(kBorrowedPerUnit, task.cost);
     const bool has_room = lender->backlog(priority_abroad(task)) < per_unit * lender->responsive();
-    const bool will_do = lender->is_quick(now) || task.options().background || has_no_units(now);
+    // While users compete beyond their shares, a window waits here too, and a lender's queue passes for a
+    // stall.
+    const bool will_do = lender->is_quick(now) || bulk_.waiting_owners() >= 2 || has_no_units(now);
     if (has_room && will_do && lender->accept(*task.source->model, now)) return lender;
   }
   return nullptr;
