@@ -1,4 +1,5 @@
 seamgrid_module(decode USES sg_rounds TEST_USES sg_rounds_testing)
-if(SEAMGRID_SANITIZE MATCHES fuzzer) # No fuzzer decodes, and clang takes over ten minutes to instrument this.
+# A fuzzer runs this only where there is no AVX2, and clang takes over ten minutes to instrument it.
+if(SEAMGRID_SANITIZE MATCHES fuzzer)
   set_source_files_properties(kernel/steps/portable.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
 endif()
