@@ -34,7 +34,7 @@ decoders: dict[str, Callable[[np.ndarray], np.ndarray]] = {}
 def tesseract_for(dem: stim.DetectorErrorModel) -> Callable[[np.ndarray], np.ndarray]:
     from tesseract_decoder import tesseract, utils
 
-    orders = utils.build_det_orders(dem, 1)
+    orders = utils.build_det_orders(dem, 8)
     decoder = tesseract.TesseractConfig(dem=dem, det_beam=8, det_orders=orders).compile_decoder()
     unpack = partial(np.unpackbits, count=dem.num_detectors, bitorder="little")
     return lambda events: np.array([decoder.decode(unpack(shot).astype(bool)) for shot in events])
@@ -109,7 +109,7 @@ def main() -> None:
     )
     parser.add_argument("points", nargs="*", help="DISTANCE:P_BULK, and :ROUNDS unless those are 2d")
     parser.add_argument("--errors", type=int, default=300, help=f"a point ends once {PEER} has so many")
-    parser.add_argument("--tesseract", action="store_true", help="with a beam of 8 and one order")
+    parser.add_argument("--tesseract", action="store_true", help="with a beam of 8 and 8 orders")
     parser.add_argument("--without", nargs="+", default=[], metavar="DECODER")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--plot", metavar="FILE", help="draw the results on standard input")
