@@ -226,8 +226,12 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const bool is_needed = usual.streams > worse || is_extra;
   const bool gives_way =
       census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
+  // Without streams, only its wake-ups show that its host is still busy.
+  const bool would_relapse =
+      probation_ > Policy::kProbation.first && jitter_ms_ > Policy::kUnsteady.at(least_jitter_ms(now));
+  const Duration to_serve = would_relapse ? Policy::kProbation.longest : probation_;
   const bool has_served =
-      now >= std::max(late_until_, majority_since_) + probation_ && !passes(lateness_, Policy::kCalm, usual);
+      now >= std::max(late_until_, majority_since_) + to_serve && !passes(lateness_, Policy::kCalm, usual);
   return is_needed || gives_way || has_served;
 }
 

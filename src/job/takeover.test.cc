@@ -338,6 +338,17 @@ TEST_F(FiveMachines, ShunOneThatIsLateAndTryItEverMoreSeldom) {
   EXPECT_EQ(takeovers, 0);
 }
 
+TEST_F(FiveMachines, TryItNoMoreWhileItsWakeUpsAreDelayed) {
+  machines[2].delay = 40ms;
+  machines[2].misses_ticks = true;
+  run_for(20s);
+  EXPECT_EQ(moves_in(120s), 0);
+  machines[2].delay = {};
+  machines[2].misses_ticks = false;
+  run_for(40s);
+  EXPECT_GT(work_on(2), 0.75);
+}
+
 TEST_F(FiveMachines, ShunBothOfTwoThatAreLate) {
   machines[1].delay = machines[2].delay = 40ms;
   run_for(1s);
