@@ -217,7 +217,10 @@ bool Crew::others_have_room(const Lateness& usual, const Census& census, Time no
 }
 
 bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const {
-  const double worse = Policy::kLate.at(record_);
+  // Without streams, only its wake-ups show that its host is still busy.
+  const bool would_relapse =
+      probation_ > Policy::kProbation.first && jitter_ms_ > Policy::kUnsteady.at(least_jitter_ms(now));
+  const double worse = std::max(Policy::kLate.at(record_), would_relapse ? Policy::kKeepingUp : 0);
   // One more than can be spared stays out only while it is seen to stall.
   const bool is_extra =
       census.spare >= 2 ? census.shunned_before > census.spare ||
@@ -226,9 +229,6 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const bool is_needed = usual.streams > worse || is_extra;
   const bool gives_way =
       census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
-  // Without streams, only its wake-ups show that its host is still busy.
-  const bool would_relapse =
-      probation_ > Policy::kProbation.first && jitter_ms_ > Policy::kUnsteady.at(least_jitter_ms(now));
   const Duration to_serve = would_relapse ? Policy::kProbation.longest : probation_;
   const bool has_served =
       now >= std::max(late_until_, majority_since_) + to_serve && !passes(lateness_, Policy::kCalm, usual);

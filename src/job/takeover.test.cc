@@ -343,6 +343,9 @@ TEST_F(FiveMachines, TryItNoMoreWhileItsWakeUpsAreDelayed) {
   machines[2].misses_ticks = true;
   run_for(20s);
   EXPECT_EQ(moves_in(120s), 0);
+  for (const NodeId id : {0, 1, 3, 4}) machines[id].delay = 22ms;
+  EXPECT_EQ(moves_in(10s), 0) << "the others are only a little late";
+  for (const NodeId id : {0, 1, 3, 4}) machines[id].delay = {};
   machines[2].delay = {};
   machines[2].misses_ticks = false;
   run_for(40s);
