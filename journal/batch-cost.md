@@ -93,3 +93,38 @@ The night's CPU is unchanged. Why generators cost more wasn't traced. They now f
 1. The turn's fixed cost: fewer writes and journal frames, or other threads for them.
 2. Slow streams: a consumer's ten reports a second each mark a job's stream as changed. `JobFeed`, with the cursors that it reads and `JobHost`'s copies, was about 15% of a profile of 2,000 slow streams, and gossip no longer shows.
 3. The long turns weren't traced. Streams with one clock may send in the same instant, and a turn takes all that has arrived. Check that first.
+
+## The generators
+
+**They now take 1.06 of 843e18f's CPU time for each batch, and 0.77 with slow streams. The aim was 0.9.** A profile by thread shows what had grown. These are µs a batch, from single runs on four busy Xeon cores.
+
+| Thread | 843e18f | Before | The first three changes below | All, with cheaper beats and fewer commits |
+|---|---|---|---|---|
+| The client's loop | 44 | 45 | 45 | 43 |
+| Workers | 20 | 23 | 22 | 24 |
+| The generator's own loop: beats, and its node's news | 3 | **15** | 14 | 8 |
+| Tending the streams, and spare batons | 6 | **13** | 5 | 2 |
+| The reference | 4 | 3 | 4 | 3 |
+| In all | 77 | 100 | 91 | 80 |
+
+So it was the hand-over's beats and batons, and not early corrections.
+
+| Change | Why |
+|---|---|
+| A cursor copies no histograms, and a new histogram only lists its counts | Each cursor and baton copied and scanned five of about 10 KB. |
+| A calm stream is tended less often, down to twice a second | Each was locked a dozen times, twenty times a second. |
+| Quiet consumers take turns to report, down to twice a second | Each spoke to every replica ten times a second. With 2,000 slow streams, the nodes fell from 471 to 356 µs a batch, together with [fewer batches](packets-and-waits.md#what-goes-in-a-batch). |
+| A spare baton goes only after 16,000 defects | Small streams' batons cost more than decoding again would. |
+| Only consumers with a deadline are reviewed | The others were, up to fifty times a second. |
+
+| In turn on the 32 cores: µs a batch | 843e18f | Now | Medians |
+|---|---|---|---|
+| 1,000 streams, for 12 s | 87.1, 83.0, 82.7 | 93.0, 87.6, 87.2 | 1.06 |
+| 2,000 slow streams, for 10 s | 513, 520, 463 | 423, 372, 393 | 0.77 |
+| `seamgrid sweep night.toml`: the client's ns a defect | 19.7, 18.9, 18.2 | 22.2, 21.6, 21.6 | **1.14** |
+| Its median lag, ms | 13.4, 12.4, 12.3 | 7.9, 7.9, 8.0 | 0.64 |
+
+Half of the reference's free time now falls in the measured seconds, which is up to 6 and 60 µs a batch here. The night's rise is outside making and checking, and wasn't traced.
+
+**Longer turns lost.** Ticks of 2 ms for workers, four times the loop's period and rests of 4 ms together gave 82 µs for 91, and would add an estimated 3.5 ms of lag. The first two alone gave 88.
+What is left is flat: no function has 2%, and most wait for a stream's cold lines. Half of it is the client's loop, which packs each append and parses each answer once for every replica.

@@ -82,3 +82,9 @@ Order and syndrome are still checked on everything.
 Every fifth stream of the night, for 15 s, on the busy host: 47.5 and 52.6 ns a defect in the first version, and 29.0 and 29.7 now,
 or 0.61 and 0.56. That includes the changes to [the sweep's threads](sweep-threads.md) and to the client. Making took 6.8, checking
 3.7 and the reference 2.1 to 2.8, of which 1.2 is its fixed half second.
+
+## A later look, which changed nothing
+
+On a Xeon with AVX-512 the stages take 4.3, 1.1, 0.6 and 3.2 ns. Choosing errors is a sixth of that, and no other loop is over a ninth. [Larger batches](packets-and-waits.md#drawing-ahead-not-built) gained nothing.
+On separate machines the workers have under 5% of all samples. Two leads are untried, each worth an estimated tenth: a fingerprint that is linear, and so can be taken of the bitmap and of a table by edge;
+and timing rounds by runs, not one by one.
