@@ -1,6 +1,6 @@
 # What a stream and a batch cost a node
 
-**Nodes now take 0.85 of the CPU that they did for each batch. The aim was 0.6.** Generators take 1.13, a stream of one batch a second costs
+**Nodes now take 0.85 of the CPU that they did for each batch. The aim was 0.6.** Generators took 1.13 ([1.06 since](#the-generators)), a stream of one batch a second costs
 a replica 98 µs a second (aim: 20), and the longest turn with 2,000 streams is 15 to 21 ms (aim: 3). All four aims are missed.
 
 ## The problem
@@ -78,7 +78,7 @@ Every run is here, in order. None had a wrong or missing correction.
 | Servers, ns a defect | 95.2, 91.5, 98.7 | 97.7, 93.0, 94.7 |
 | Clients, ns a defect | 19.1, 18.5, 20.0 | 20.3, 19.4, 19.8 |
 
-The night's CPU is unchanged. Why generators cost more wasn't traced. They now follow their node's news of each stream, and hold early corrections.
+The night's CPU is unchanged. Why generators cost more was [traced later](#the-generators).
 
 ## Wrong guesses, and what lost
 
