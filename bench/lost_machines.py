@@ -2,6 +2,7 @@
 
 voters  Seven nodes lose --count voters, --apart_s apart, until five vote again.
 rack    18 nodes in six racks run a job, and lose --count racks. A second job starts.
+        With --slow, a machine of another rack is stopped for 40 ms of every 100 from then on.
 given   The same nodes start without racks, and are given them while the job runs.
 """
 
@@ -12,6 +13,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -57,6 +59,16 @@ class Nodes:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
                 self.paused.append(pid) if fault == "pause" else None
+
+    def stutter(self, node: int, seconds: float) -> None:
+        for _ in range(round(10 * seconds)):
+            with suppress(OSError):
+                pids = [node, *children(node)]
+                self.paused += set(pids) - set(self.paused)
+                for number, wait_s in ((signal.SIGSTOP, 0.04), (signal.SIGCONT, 0.06)):
+                    for pid in pids:
+                        os.kill(pid, number)
+                    time.sleep(wait_s)
 
     def submit(self, name: str, **settings: object) -> str:
         workload = self.directory / f"{name}.toml"
@@ -124,6 +136,8 @@ def disturb_job(nodes: Nodes, options: argparse.Namespace) -> None:
     start = time.monotonic()
     unix_start = time.time()
     print(f"the disturbance is at {unix_start:.3f}")
+    if options.slow:
+        threading.Thread(target=nodes.stutter, args=(pids[-1], options.seconds - 8), daemon=True).start()
     if options.what == "rack":
         nodes.strike([pids[node] for node in lost], options.fault)
         second = nodes.submit("short", seconds=3, streams=18, rate=options.rate)
@@ -149,6 +163,7 @@ def main() -> None:
     parser.add_argument("what", choices=["voters", "rack", "given"])
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--fault", choices=["kill", "pause"], default="pause")
+    parser.add_argument("--slow", action="store_true")
     parser.add_argument("--count", type=int, default=1)
     parser.add_argument("--apart_s", type=float, default=0)
     parser.add_argument("--streams", type=int, default=90)
