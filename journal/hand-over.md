@@ -64,7 +64,7 @@ doesn't say whether the rule is to blame. The last bounds and the spare batons h
 
 ## Not done
 
-- Streams open on their first replicas, by count. The work is evened out only from 5 s after the start.
-- Expected work is a formula of rate and defects, and all machines count alike.
+[Busy hosts](busy-hosts.md) and [placement by work](placement-by-work.md) go on from here.
+
 - A stream all of whose replicas are replaced stays with its old generator until that fails.
 - A disk counts as slow only from syncs of 100 ms. If all disks are a little faster than that, and most machines have no stream, a stream may move once for each probation.

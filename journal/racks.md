@@ -59,6 +59,8 @@ so they say nothing about lag. Every run delivered all its rounds, with none wro
 | Two racks killed | 26.0 s, in four racks | It had shots after 4.5 s | 1.0 s |
 | Given racks | Within 35 s, as were the voters | | 0.6 s |
 
+A later run with `--slow` also stopped a machine of another rack for 40 ms of every 100. It held by `bench/holds.py`, its streams were spread after 21.9 s, and a new job started after 7.4.
+
 In the simulator, making good a lost rack adds at most 22 ms of lag to 18 streams and 26 ms to 180, and being given racks 3 ms.
 
 **Wrong guess:** that placement was all that a new job needed. Beside a paused rack its first shots showed after 31 s. Its files were sent to consecutive ids, with 10 s for each round that met a silent one,

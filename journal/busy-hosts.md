@@ -1,0 +1,109 @@
+# Streams on busy hosts
+
+## The problem
+
+[The first rule](hand-over.md) was fitted to one slow machine among four quiet ones. The generators' logs, the probes and the reports of [three runs on five virtual machines](five-machines.md) showed what else happens.
+
+| What was seen | Cause |
+|---|---|
+| A machine that was slowed by 40% kept its streams for 12 s, and 4 to 23% of all rounds were late in each of those. | The one place was held by a machine with a lateness of 0.05. The slowed one had 0.54. |
+| With three machines left, one generator's streams had a lateness of 5.2, and another's 0.2 to 1.2. The second was given none. | It had been shunned when the others died, so it inherited nothing. Then it counted as late for stalls of 0.08, where 0.01 was usual. |
+| 1,138 moves in one run | A machine that was late lost every stream that was 250 ms behind, though all were that far behind. Returned machines without streams also pulled the median down. |
+| After a death, 380 of 400 streams were late. | Not the dead decoder, which routes left in time, but [catching up](returns.md#after-a-death). With that mended, a first death made 173 and 324 late in two runs. In the simulator only its own streams pass 100 ms, with or without what follows. |
+| Later, with two places: three machines lost 38 to 57% of their time, and streams circled among those. | The median machine was one of them. |
+
+**The budget.** A stream may have 3 s of its 300 late. A hand-over costs it at most a few hundredths of a second, and a spell of 20 s on a machine that loses a fifth of its time costs about 2 s. So moving is cheap, until the machines that are left lack room.
+A commit needs any three of five. So a stream on a quiet machine feels nothing of two that stall, and of three only when all stall at the same instant.
+
+## What each change gained
+
+`VirtualMachines.OnBusyHostsHaveFewRoundsLate` with `SEAMGRID_SECONDS=200`, six seeds. Each simulated machine has spells of 5 to 25 s in which it loses 5 to 26% of its time. Each row adds to the one above.
+
+| Change | Late corrections, mean | Of the worst stream, mean | Hand-overs |
+|---|---|---|---|
+| None | 1.35% | 2.6% | 81 |
+| Any minority may be shunned | 1.02% | 1.9% | 145 |
+| A stream is decoded on its generator's node | 1.24% | 2.3% | 145 |
+| The least late gives its place to one that is twice as bad; a slack of 15% | 0.85% | 1.5% | 157 |
+
+**Decoding at home lost in the simulator,** in every seed. After a stall all of a generator's backlog meets one node's units. But the simulator's network costs no CPU time, and on the real machines corrections
+were 28 MB/s a node beside 95 of rounds. It also needs no rule to keep decoding off a machine that is shunned, or has just returned, which looks idle to every route. We kept it for those reasons. No run on separate machines has compared the two.
+
+| Simulated fault | Before | Now |
+|---|---|---|
+| Two machines stall at once | 2.6% late, and 12% of the worst stream | None |
+| Three stall, each for a third of the time | Not run | 0.7%, on the two that are well |
+
+## Overload
+
+Five toy generators with 100 streams, for 300 s. One has room for half of an equal share, and streams fall behind by what their machine lacks.
+
+| Each other machine's room | Before: takeovers, hand-overs, work late | Now |
+|---|---|---|
+| 1.4, so four are enough | 10, 126, 0.1% | 17, 101, 0.1% |
+| 1.24, so the weak one is just needed | 18,166, 40, 99% | 91, 538, 50% |
+| 1.1, so all five aren't enough | 117, 121, 67% | 139, 263, 78% |
+
+The storm needs a cluster that is *nearly* large enough. There the median machine keeps up, so whichever is fullest is blamed, and its streams make the next one the fullest.
+
+- **Failed:** a machine that the others soon needed again wasn't shunned for a while. Another was shunned in its place, every 28 s, with 282 takeovers in 120 s. The memory has to be every machine's.
+- **Failed:** all or nothing. A machine that is needed fills up to an equal share again, and is late again. So a late one now lowers its capacity by degrees.
+- Half of the work is still late in the second row, where a perfect split has none. A capacity that is learned from lateness has to be late now and then. These toys report no speed, which real nodes do.
+- The third row is a little worse than before. Nothing can hold there.
+
+## Three of five
+
+A third machine may be shunned if it and two others are seen to stall, against the second best.
+**Failed:** without "seen to stall". When each machine was late in turn, three were on probation at once, and two had all the work for good.
+
+## A return
+
+A node that starts reads 1.2 GB of models and journal, and its host then takes up to 40% of its time for 6 s. Streams came within 7 s, and the worst streams of an otherwise good run were those.
+They had windows of over a second, so three late corrections fail them. A returning machine now waits until 95% of its replicas are level and have their models, and 8 s after its generator's start unless the others are late.
+Neither was timed by itself.
+
+## Large windows
+
+With cheaper batches, a run of 300 s had only 14 streams over 50 ms, all of distance 45 or 51. Their windows take 20 ms and come once a second. Most were late on a machine whose host took 20 to 35%,
+while two others lost under 5%. Lateness counts only stalls of over 20 ms, and is a mean over streams, so it hardly saw that.
+
+A host takes its time when an idle core wakes. So a generator now reports the mean delay of its ticks, and streams with twice the mean window keep to the machines where that is least. In the night those are about 55 streams, with 9% of the defects.
+In the next run, on worse hosts, they were no longer the worst streams. It didn't hold: two of the three survivors lost 34 and 44% of their time.
+
+## A machine that seems well without streams
+
+That run and the next moved their heaviest streams 15 times each. **Wrong guess:** that evening out by speed oscillates. The logs show a machine that lost 36% of its time, with a lateness of 0.00 whenever it had no streams.
+It was shunned seven times in one run. Worst was when it gave its place to one that had reached 0.07: it got all of that one's streams at once, and lag rose to 2.7 s.
+One that has relapsed now stays out while its ticks are delayed, unless others reach 0.25. That has run only on toy generators.
+
+## Grey failures on one host
+
+Five nodes with TLS and journals in memory shared four cores of a host with a load of 130. The job was 45 streams of the night, up to distance 33, at a scale of 0.15, so far below 80% of what they hold. Each row is one run of 18 s, with 11 s of the fault.
+
+| Fault | Streams over 50 ms | Longest gap, ms | `status` names it after |
+|---|---|---|---|
+| None | 0 | | |
+| Stopped for 4, 7 or 9 ms of every 10 | **14**, 0, 0 | | 6, 2, 1 s |
+| For 40 ms of every 100, at 0.25 | 0 | | 1 s |
+| Syncs of 20 or 200 ms | 0, **2** | | **Never**, 1 s |
+| Stalls for 300 ms every 5 s | 0 | 321 | 1 s |
+| A link of 10 Mbit/s | 0 | | 2 s |
+| Cut for 1.5 s of every 3 | **9** | 310 | 5 s |
+| Killed at 0.25, or paused; and back after 5 s | **2**, 0 | 117, 326 | Once it is back |
+| Stopped for 7 ms of 10, and another's syncs take 200 ms, or it is killed | 0, 0 | 143 | 4 and 1 s; 3 s |
+
+No other machine was named. The worst stream of a row that failed had 2 to 5% late. Those weren't traced, and the host may be to blame. But the flapping row's lateness came every 3 s, as the link healed, so that is ours.
+
+## The cost of beats
+
+Each beat named every stream, and each generator visited every stream 20 to 100 times a second. With 10,000 idle streams on five nodes that was a quarter of all CPU time.
+The floor is one message for each peer and beat. A beat now has a checksum of its sender's claims, and the list only until the receiver echoes that. Streams are considered only while nobody sound claims them.
+A checksum, unlike a version, needs no rule for restarts. Sending only the changes would save little, since lists change a few times a second at most. The gain wasn't measured on real nodes.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Hedge a large window after 15 ms | A stall of the generator's machine stops the client that would hedge. Otherwise the second node answers after about 45 ms, by estimate. |
+| Decode large windows on two nodes at once | It would cost 9% more decoding, and cover only the decoder's stalls. Delivery assumes that a batch cancels all other subscriptions, and drops their pieces. |
+| Keep a second generator running for each stream | Changing writers takes three round trips, about as long as a stall. |
