@@ -1,0 +1,47 @@
+# A node on more than one thread
+
+## The problem
+
+On five 8-core machines with TLS, the night filled each node's loop: it ran 75% of the time and waited for a core for the rest, while two cores idled. A quarter of that was a copy that compiled to a loop over bytes.
+Of the whole, the system took 18%, the cipher 16%, other copies 13%, the allocator 4% and hashes 2.5%. `bench/batch_cost.py` had shown none of it, since its batches are tiny and the night's are 6 KB.
+
+## Roofline
+
+A node takes in 95 MB/s and sends 28. At 0.17 ns a byte for TCP, 0.31 for the cipher and 0.1 for a copy and two hashes, that is 0.07 cores with warm caches. None of it needs the log's state.
+A hand-off costs a wake-up, 27 µs, so it pays only for whole reads and whole turns, and never at light load.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Threads for sockets and the pool, around one log | Chosen. Links, packets, syncs, models and the units' queue stay as they were. |
+| Several nodes under one command (`experiments/nodes-as-shards.patch`) | Not yet run. It divides the log's loop too, which threads leave whole. But each node has its own links, syncs and models, and only a part of the units for a large window. |
+| Loops sharded by stream over one journal | Not built. A client would need a link to each shard, or a thread must deal its messages out, which is the first option and more. Admission's bounds are sums over streams. |
+
+A connection starts on the loop. It moves, with its TLS state and half-read frame, once the loop is over 25% busy and the connection has brought 320 KB/s for 0.3 s. So a quiet node has no socket thread, nor has one with under four cores.
+It never moves back: a job's links end with its generator. The thread has no clock, and unpacks while the loop sleeps. A turn's answers reach it in one letter, and leave in one write for each link.
+TLS's records were already joined into one write.
+
+## Each change
+
+One node on five Xeon cores, with 374 streams of the big night at 775,000 rounds/s and 29 MB/s. Single runs, in cores.
+
+| | TLS | Loop | Sockets | Pool | Whole node | Packets a second | Median lag |
+|---|---|---|---|---|---|---|---|
+| One loop | No | 0.42 | | | 0.55 | 3,230 | 5.4 ms |
+| A socket thread | Yes | 0.35 | 0.19 | | 0.67 | 3,210 | 5.8 ms |
+| And the pool's thread, with its trims and 13 units | Yes | 0.19 | 0.18 | 0.18 | 0.68 | 3,150 | 6.8 ms |
+
+The first row still has the slow copy, 6% of it. On five machines the loop fell to 0.35, beside 0.22 for sockets, but those hosts were quicker ([five-machines.md](five-machines.md)).
+
+- **The pool's trims.** It had its own clock and Asio's timers, and decayed five rates with `exp` for each window: 5% of the node, which a series takes to nothing. Its thread's letters now travel once a turn.
+- **AES-128** and encrypting a record at a time weren't measured apart. OpenSSL 3.0 has no VAES code, and these kernels have no TLS.
+- **One frame a turn.** The docs said so, but a turn's first append started a frame alone. All others waited for that sync, a turn, their own sync and another turn.
+- **Interludes.** A loop on a clock slept through the end of a sync. It now wakes, sends the acknowledgements and any corrections that are ready, and reads nothing, since new appends would start another frame and the clock would be gone.
+
+## What lost, or wasn't built
+
+- **Pinning each unit to a core** cut the units' wait for a core from 0.36 to 0.28, with the same median lag, in one pair of runs. A pinned unit can't leave a core that another program takes.
+- **Reno for BBR** seemed to halve the lag on five machines while the loops were full, and showed nothing afterwards.
+- **A Unix socket without TLS for a node's own generator** would save an estimated 0.05 of a machine's eight cores on the night, for a second way to be admitted.
+- **A pool's thread on eight cores** would add two hand-offs to each window at any load, since a pool can't move as a connection does.
