@@ -75,7 +75,7 @@ node to build the tables of every model, on four threads. That, and writing each
 
 ## Not done
 
-- Every node still fetches, and every generator loads, all of a job's models. `submit` sends each piece to a majority of the cluster, which on 80 machines is 41 copies.
+- Every node fetched, and every generator loaded, all of a job's models, until [a later change](many-streams.md).
 - A host works out its generator's part of the catalog from all streams at each change. That is off the node's loop, and takes a tenth of a thread's time at most.
 - If all seven keepers of an unlogged point are away when a new lead begins, and so is the last lead's node, the point is counted again from its start.
 - Nothing here has run on more than 20 simulated nodes with a job.
