@@ -124,3 +124,17 @@ Question: do long windows still miss, now that they are sent in parts, cut wider
 ## With long windows on the steadiest machines
 
 Question: does the target hold now, in three runs of three?
+
+c2505cf, two whole runs on one set of machines, two of whose hosts took 12 to 46% nearly throughout. Neither holds, so there was no third.
+
+| Lag p50 / p99, ms | Streams over 50 ms | Seconds without a majority | Streams over, without those | Moves | Late with three machines | Hosts' share of those three |
+|---|---|---|---|---|---|---|
+| 14 / 188 | 400 | 55 | 235 | 412 | 74% | 44, 34 and 5% |
+| 13 / 217 | 252 | 20 | 193 | 513 | 2.3% | 16, 21 and 0% |
+
+- With all five running, and one at 37%, 0.03 and 0.04% of the rounds were late. Long windows are no longer the worst.
+- The heaviest streams moved 15 times. A shunned machine has no streams and so no lateness, was freed, got its share, and was shunned again within a second.
+
+## With relapsed machines kept out
+
+Question: the same, and do the moves end?
