@@ -75,6 +75,7 @@ std::optional<double> cpu_seconds_for(const PreparedEntry& prepared, double budg
 std::string name_of(const SweepPoint& point) {
   std::string name;
   for (const auto& [key, value] : point.metadata.items()) {
+    // NOLINTNEXTLINE(readability-container-size-empty): no JSON string is `empty`.
     if (!value.is_null() && value != "" && !key.ends_with("_id"))
       name += fmt::format("{}={}, ", key, value.is_string() ? value.get<std::string>() : value.dump());
   }

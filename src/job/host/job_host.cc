@@ -47,7 +47,7 @@ nlohmann::ordered_json JobHost::jobs_json() {
   catalog_.read([&](const IndexedCatalog& catalog) {
     std::ranges::copy(catalog->jobs | std::views::values, std::back_inserter(jobs));
   });
-  return jobs_page(std::move(jobs), whole_progress(0), [this](RunTag run, const JobFile& file) {
+  return jobs_page(jobs, whole_progress(0), [this](RunTag run, const JobFile& file) {
     return join_pieces(file, [&](const std::string& id) {
       if (const std::optional<Blob> piece = machine_->piece(run, id)) return *piece;
       throw Unavailable("{}", kLacksPiece);

@@ -77,9 +77,10 @@ void Workers::post_at(Time time, Task task) {
 }
 
 void Workers::run(Timed timed) {
-  if (!timed.lane) return timed.task();
+  const Task task = std::move(timed.task);
+  if (!timed.lane) return task();
   const std::shared_lock running(timed.lane->running);
-  if (timed.lane->is_open) timed.task();
+  if (timed.lane->is_open) task();
 }
 
 void Workers::stop() {
