@@ -139,6 +139,21 @@ What lost:
 | Growth without edge order | On one core it takes 1.02 of the time ([kernel-2.md](kernel-2.md#the-third-round)). In a slice, sorting and repairing the forest are 1.4% of the busy time by a profile, which is all that it could save. The last pass would need a second union-find and keyed letters, so we didn't build that. |
 | Reading a neighbour's cells and labels in shared memory | A model that moves the same cache lines (`shared_cells.cc`) takes 900 ns a stride between far cores, and letters 335. Between near ones it is 280 against 90, and on a Xeon 1,295 against 342. Reaches, claims and merges each need their own hand-over, where a letter needs one. |
 | Fetching a ring's first line with the others; polling its next lines too; owning them in advance | 380, 358, 348; 357, 357, 348; and 354, 372, 356 at 0.1%. No gain at 0.5%. All within the noise, so not kept. |
+| On 15 units, a slow unit hops to a vacant thread, in search of a whole core | 346, 346, 350 against 336, 332, 332 at 0.1%, and 703, 715, 650 against 650, 694, 665 at 0.3%. Not kept. |
+
+**Result.** The time is still not flat. These are five runs in turn with `843e18f`, without the trace, in µs a round.
+
+| | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| One d=51 window, before | 1.29, 1.08, 1.29, 1.20, 1.29 | 3.44, 2.40, 2.22, 2.40, 2.38 | 4.44, 4.59, 4.52, 4.59, 4.58 |
+| Now | 0.98, 1.25, 1.15, 1.12, 1.11 | 1.94, 2.30, 2.14, 2.25, 2.24 | 3.64, 3.87, 3.89, 3.84, 4.70 |
+| Medians from here on. One d=15 window | 0.92 → 0.94 | 1.66 → 1.55 | 2.51 → 2.56 |
+| The ratio | 1.34 → 1.19 | 1.44 → 1.42 | 1.80 → 1.51 |
+| Many in flight at d=51 | 0.44 → 0.35 | 1.22 → 1.02 | 2.40 → 2.40 |
+| Many in flight at d=15 | 0.64 → 0.90 | 0.96 → 1.54 | 1.55 → 2.49 |
+
+The last row flatters the curve with many in flight. The lone unit used to beat one core there, presumably with both its threads, and now equals it. We haven't found which change did that.
+Against the old row, the time is 0.54, 1.06 and 1.55 of d=15's.
 
 Boxes that cut space are still not built. They would help with the waits at 0.5%, but only on more whole cores than we have.
 

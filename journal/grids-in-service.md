@@ -70,3 +70,14 @@ Units now report the system's time in orders with page faults, and the estimate 
 **What failed.** We first let giants ignore the share while the pool had room. A pool that catches up has none, so it stayed behind. We then gave them grids whatever the machine's state: beside 30 busy threads of other
 programs only 13% of the rounds were delivered in time, against 58% before. So starvation overrides the size limit. Cutting nothing at all when starved was worse again, at a quarter of the load (496 ns a defect against 215), since giants then ran whole on cold threads.
 On a machine that others fill, `wide-night` still falls behind. The last two cures, and the least box that grows with the load, have not been measured on a quiet machine.
+
+It doesn't hold on a quiet Zen 3 either, in one run each. No round was wrong or refused.
+
+| | On grids | Median lag, ms | p99 | The worst stream's | Windows of over 30 million detectors: the pool's median time |
+|---|---|---|---|---|---|
+| Three nodes, before stalls were judged by steps | 51% | 20 | 1,229 | 1,853 | 300 to 360 |
+| Now | 58% | 7.7 | 250 | 1,088 | 145 to 160 |
+| One node with all the units, at half the load | 73% | 4.7 | 138 | 488 | 40 to 44 |
+
+The largest, at d=51 in the X basis, has 67 million detectors and takes 700 ms of CPU or more. So ten units can't decode it in 50 ms under any schedule, and the other windows wait behind it. Twenty took 57 ms. Such streams need shorter windows, or more whole cores in one pool.
+We didn't find where the rest of the last row's 488 ms goes.

@@ -148,7 +148,8 @@ Halving the number of strides gains so little because a stride's cost is in its 
 ### The third round
 
 The aim was 0.8 of `843e18f`'s time with the same edges. **It reached 0.92 with AVX-512, and 0.965 with AVX2,** on a busy Xeon (Emerald Rapids) where the job took 135 to 160 cycles a defect.
-Each row is against the one before, and a run is good to about 0.01.
+**On a quiet Zen 3 it gained nothing:** 0.998, on fresh shots. That has only AVX2, and its stores seem to overlap their misses already. We didn't time a Zen 5.
+Each row is for the Xeon, against the one before, and a run is good to about 0.01.
 
 | Change | AVX-512 | AVX2 | Cycles a defect |
 |---|---|---|---|
