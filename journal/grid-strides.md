@@ -152,7 +152,7 @@ What lost:
 | Many in flight at d=51 | 0.44 → 0.35 | 1.22 → 1.02 | 2.40 → 2.40 |
 | Many in flight at d=15 | 0.64 → 0.90 | 0.96 → 1.54 | 1.55 → 2.49 |
 
-The last row flatters the curve with many in flight. The lone unit used to beat one core there, presumably with both its threads, and now equals it. We haven't found which change did that.
+The last row flatters the curve with many in flight. The lone unit used to beat one core there, presumably with both its threads, and now equals it. The likely cause is that a stream now reads little ahead in its first two seconds, which we didn't confirm.
 Against the old row, the time is 0.54, 1.06 and 1.55 of d=15's.
 
 Boxes that cut space are still not built. They would help with the waits at 0.5%, but only on more whole cores than we have.
