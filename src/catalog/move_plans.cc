@@ -23,7 +23,7 @@ void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, 
   if (!wanted.is_dead) {
     const Topology topology(catalog.members);
     const auto order = topology.of(moving.moving_to) <=> topology.of(stream->replicas);
-    if (wanted.sheds ? order > 0 : order >= 0) return;
+    if (wanted.sheds ? std::is_gt(order) : std::is_gteq(order)) return;
   }
   require_news({chosen}, context);
   if (!context.silent.contains(chosen)) edit.put(moving);

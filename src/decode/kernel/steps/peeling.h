@@ -37,8 +37,8 @@ void peel(State& state) {
     const Vec a = load(one + i);
     const Vec b = load(other + i);
     const Vec of_a = gather_words(counts, a << 3, live);
-    const Mask a_is_leaf = of_a << 1 == 2;
-    const Mask b_is_leaf = gather_words(counts, b << 3, live) << 1 == 2;
+    const Mask a_is_leaf = (of_a << 1) == 2;
+    const Mask b_is_leaf = (gather_words(counts, b << 3, live) << 1) == 2;
     const Mask is_whole_tree = a_is_leaf & (b_is_leaf | (b == 0));
     const Mask is_taken = kByDefects ? is_whole_tree & (of_a == 1) : is_whole_tree;
     pack(taken + taken_count, is_taken, iota() + i);
