@@ -45,3 +45,21 @@ The first row still has the slow copy, 6% of it. On five machines the loop fell 
 - **Reno for BBR** seemed to halve the lag on five machines while the loops were full, and showed nothing afterwards.
 - **A Unix socket without TLS for a node's own generator** would save an estimated 0.05 of a machine's eight cores on the night, for a second way to be admitted.
 - **A pool's thread on eight cores** would add two hand-offs to each window at any load, since a pool can't move as a connection does.
+- **Turns twice as long,** which interludes would allow at about the same delay, saved 8% of the nodes' CPU. Five machines lack margin in lag, and not cores.
+
+## Not measured
+
+One frame a turn and interludes were timed only beside other work that filled the host: five nodes on five cores, 10,800 small batches a second, one run each. The tails were noise, and the medians are a hint.
+
+| | Nodes' cores | Packets a second | Median lag |
+|---|---|---|---|
+| Neither | 1.12 | 28,500 | 7.4 ms |
+| One frame a turn | 1.12 | 30,100 | 7.3 ms |
+| And interludes (chosen) | 1.16 | 31,900 | 5.9 ms |
+| And turns twice as long | 1.07 | 30,400 | 6.3 ms |
+
+So interludes seem to cost 6% more packets: a link may be written in a turn and again after its sync. These remain to be run on a quiet machine:
+
+1. `bench/batch_cost.py`, in turn with 843e18f. Single runs of its workload on five Xeon cores gave 100 µs before these changes and 90 partway through them, with others' too.
+2. `bench/busy_threads.py` with the big night at `--scale 0.05` on 32 cores, as one node and as four shards. That is about 180,000 windows a second. The runs above had about 29,000, and the loop and the pool each took 6 µs for one,
+   with their turns. So both would probably be well over the aim of 60%, and shards may win there.
