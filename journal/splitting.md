@@ -41,3 +41,37 @@ Taking faults out alone would be wrong, since a fault can also mend a shot: each
 - *Weak spots are heated by themselves.* A lone `error(1e-13) L0` beside a repetition code is 1e-11 when the code fails 1% of the time, so no run would meet it. A failing shot now belongs to the first of three
   sets whose own faults make it fail: fatal single faults, the likeliest chains, and all. That is exact for any sets. Heating rare faults more than others would only hide the long chains instead.
 - *No noise needs refusing.* Faults of an exclusive group carry a rank, and the first counts. An error too likely for a Poisson process becomes the departures from its likeliest outcome.
+
+## Very low noise
+
+**A wrong guess:** that taking faults out always beats reweighing. At d=5 and p=1e-7 the trials asked for runs 81 times the least size. That rate comes from 896 pairs of faults that the rule gets wrong,
+which are scarce among hot failures, and losing half the shots by chance at each step lost them. Such shots have hardly any harmless faults, so a step that takes out less than one now only reweighs. That point then
+took 36 s, where it had not ended after 97, and a repetition code at 8e-16 took 4.7 s, not 33. Each is one run. Decoding all pairs gives 5.49e-13 for that point. Forty estimates average 5.36e-13, and all their intervals cover it.
+
+## The study's 28%
+
+The study had 7.1e-8 ± 3% by splitting and 5.5e-8 ± 8% by counting, at d=11 under version 1 of the rule. Under version 2:
+
+| Method | Per round |
+|---|---|
+| Counting, 626 errors | 4.88e-8 ± 4% |
+| The study's own script, 192 runs | 4.98e-8 ± 1.4% |
+| This code, 100 estimates | 4.87e-8 ± 1% |
+
+So neither method has such a bias at that point, and the gap was most likely chance. One of our own first 23 comparisons was as far off, the other way, at this very point. We didn't count under version 1 again.
+
+## A bias that wasn't
+
+The first 31 comparisons with counts were low by 0.6 standard errors on average, which is over three standard errors of that average. So four of the points, with the three lowest that were cheap, were counted to about 1% or better,
+and estimated 100 times each. The means were off by -0.1%, +0.1%, +0.7% and -0.9%. A fresh set of 26 comparisons then averaged -0.14. Lattice surgery at d=7 was low both times, by 1.9 and 1.7 standard errors, and has had no closer check.
+
+## In a job
+
+A lease of shots lasts 5 s, and a run may last an hour. So at each visit the lead names all runs that a generator holds, and the generator drops those that it hasn't heard of for 5 s. That needs no message
+to renew or cancel, and a lost result simply comes again. The run that all others wait for is dealt to a second machine once it is late. Runs have threads of their own, or they would hold up every count.
+
+## Not done
+
+The aim at d=21 was 10% in 100 s of CPU time, and it is missed: 360 s on an AMD EPYC and 505 s on a busy Xeon, and five tries were stopped unfinished at 600 to 700 s.
+The size that 12 trials choose is unsure, and at least 24 runs of it follow. Its failures lie at the seam whether hot or cold, so heating only there should save a factor of 2 to 3. But nothing would then show
+whether a failure elsewhere had been missed. Building defects from faults is another 30% of the time.
