@@ -46,3 +46,14 @@ A lost rack, which leaves four for five, moves nothing either. In the simulator,
 - A stream that was shed doesn't come back, so its nodes keep a few more links until the job ends.
 - Sweeps' and clients' streams have no expected work, and are placed by count and reported load.
 - None of this has run on more than five separate machines.
+
+## Shedding that stopped short
+
+`TwoCells.OneThatHasLostTwoMachinesShedsStreams` left one machine with five streams, where four is even, on four seeds of eight.
+
+| Cause | Cure | Seeds that fail |
+|---|---|---|
+| A cell's nodes shed at once, and chose the same spare | Among equals, each prefers another | 1 of 8 |
+| A stream was decoded away from its generator, so the wrong node shed | It comes back whenever that is no worse | 1 of 16, with both |
+
+Seed 15 still fails, and wasn't traced. Shedding counts what a node decodes, yet only a hand-over relieves it. Counting what it generates would need the node to know its generator's connections.

@@ -72,23 +72,33 @@ struct Replacer::Review {
            work > share_of(node) + added;
   }
 
+  /// A cell's nodes shed at about the same time, so among equal spares each prefers another.
+  size_t places_after_own(NodeId spare) const {
+    const auto place_of = [&](NodeId node) {
+      const std::vector<NodeId>& cell = cells[cells.index_of(node)];
+      return size_t(std::ranges::find(cell, node) - cell.begin());
+    };
+    return place_of(spare) - place_of(replacer.self_);  // Earlier places wrap round to the end.
+  }
+
   /// `work` is all that this node decodes. Returns whether the stream moves.
   bool shed(const StreamRecord& stream, double work) {
     const auto absent =
         std::ranges::find_if(stream.replicas, [&](NodeId node) { return detector.is_absent(node, now); });
     const NodeId leaving = absent != stream.replicas.end() ? *absent : replacer.self_;
-    std::optional<std::pair<double, NodeId>> best;
+    std::optional<std::tuple<double, size_t, NodeId>> best;
     for (const NodeId spare : replacer.candidates_) {
       if (stream.is_on(spare) || !is_lively(spare) ||
           !has_far_less(spare, work, stream.expected_microcores) ||
           cells.topology().of(swapped(stream.replicas, leaving, spare)) >
               cells.topology().of(stream.replicas))
         continue;
-      const std::pair rank(share_of(spare), spare);
+      const std::tuple rank(share_of(spare), places_after_own(spare), spare);
       best = std::min(best.value_or(rank), rank);
     }
     if (!best || !can_spare(stream, leaving)) return false;
-    moves.push_back({stream.id, stream.placement, leaving, best->second, /*is_dead=*/false, /*sheds=*/true});
+    moves.push_back(
+        {stream.id, stream.placement, leaving, std::get<2>(*best), /*is_dead=*/false, /*sheds=*/true});
     return true;
   }
 };

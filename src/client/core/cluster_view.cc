@@ -98,7 +98,8 @@ bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
                                    : source->busy * std::min(work_per_s / source->work_per_s, 1.0);
   const double here = *load(from);
   if (is_own(from) && here < kOwnNodeFull) return false;
-  if (is_own(to) && *load(to) + added < kOwnNodeHasRoom) return chance() < kReturnChance;
+  // It also comes back whenever that is no worse. Otherwise its host would shed streams in its node's place.
+  if (is_own(to) && *load(to) + added < std::max(kOwnNodeHasRoom, here)) return chance() < kReturnChance;
   const double gap = here - *load(to);
   return gap - added > kLeastGap + kLeastRelativeGap * here && chance() * here < kGain * gap;
 }
