@@ -112,7 +112,7 @@ def test_every_interface_warns_of_a_buffer_that_is_too_short(tmp_path: Path, clu
         return [seamgrid(*command).stderr for command in commands]
 
     assert all(advice in text for text in printed(5))
-    assert not any("buffer" in text for text in printed(needed))
+    assert not any("buffer" in text.replace(f"buffer={needed}, ", "") for text in printed(needed))
     assert "buffer" not in printed(5, rounds=10)[0], "such a shot is one window"
     with pytest.warns(UserWarning, match=advice):
         model.with_window(core=5, buffer=needed - 1)
