@@ -138,3 +138,17 @@ c2505cf, two whole runs on one set of machines, two of whose hosts took 12 to 46
 ## With relapsed machines kept out
 
 Question: the same, and do the moves end?
+
+2711d5d, three runs of 300 s in a row on one new set of machines, each with an empty cluster and a fresh seed. Its jobs stagger the night's clocks by up to 80 ms, as c2505cf's do.
+**One of three holds.** Nothing was wrong, missing or refused.
+
+| Lag p50 / p99, ms | Acknowledgement | Streams over 50 ms | Seconds without a majority | Streams over, without those | The worst one's late share | Late with three machines | Moves | Longest gap |
+|---|---|---|---|---|---|---|---|---|
+| 8.5 / 26 | 6.4 / 21 | 1 | 1 | 1 | 1.17% | 0.7% | 169 | 638 ms |
+| 8.4 / 26 | 6.2 / 22 | 1 | 3 | 0 | 0.70% | 0.5% | 152 | 665 ms |
+| 9.2 / 29 | 6.8 / 24 | 6 | 2 | 2 | 1.56% | 2.9% | 199 | 739 ms |
+
+- The hosts took up to 34% of one machine, but seldom much of two. So these runs don't show that the moves end on hosts like the last.
+- Outside the faults' first seconds and the 50 s with three machines, at most 0.06% of any phase's rounds were late. That includes the slowed machine and the return.
+- What is left: with three machines, 60 to 360 streams are late together every few seconds, mostly in seconds that the probes don't excuse. That isn't traced.
+  Three or four such moments fail a stream whose windows last a second.
