@@ -25,6 +25,8 @@ LONG_AND_OF_ONE_THREAD = (
     "Scale.*:Simulated/Lag.*:Cells.*Within50Ms*:*PlantedBug*:KernelTest.*ThousandsOfTicks"
     ":Simulation.AgreesAgainAfterMostDisksGoBack*:*Simulation.KeepsEveryPromise"
 )
+# This takes over five minutes there, and the other tests of splitting run the same threads.
+LONG_AND_COVERED = "Splitting.GivesTheExactSum*"
 
 
 @dataclass
@@ -124,7 +126,9 @@ SUITES: dict[str, Callable[[Costs], Iterator[Entry]]] = {
     "cpp": lambda _: gtests("cpp", ROOT / "build"),
     "python": pytests,
     "address": lambda _: gtests("address", ROOT / "build-address"),
-    "thread": lambda _: gtests("thread", ROOT / "build-thread", LONG_AND_OF_ONE_THREAD),
+    "thread": lambda _: gtests(
+        "thread", ROOT / "build-thread", f"{LONG_AND_OF_ONE_THREAD}:{LONG_AND_COVERED}"
+    ),
     "corpus": lambda _: corpora(),
     "model": lambda _: models(),
 }
