@@ -248,3 +248,31 @@ A model that wrote none of the code read every test, lab and script that was cha
 | `route.test.cc`, `commit_gate.test.cc`, `replacer.test.cc`, `tests/upgrade.py`, `test_stored_clusters.py` | As strict. They follow new signatures, version 3, and a second's probation before a stream moves. |
 | The tests of new code that changed after they were added, up to b412e81 | As strict, but two waits of the takeover's grew with its policy, from 10 to 20 s and from 20 to 25 s. |
 | `FileDiskTest.ReadsWithNoDescriptorToSpare` | As strict. Another disk reads first, with descriptors, since UBSan needs a pipe when it meets a type. |
+
+## From a4278f1 to ff0f533
+
+A model that wrote none of the code read the changes to existing tests. It planted no bug to show that one can fail.
+
+### Looser or narrower
+
+| Test | Verdict |
+|---|---|
+| `full-disk:3` and `stuck-disk:3` | Stricter on what is saved, since the full disks alone must hold it. The check of times is the same, on frozen disks. **Narrower** in one way: no fault now lets a full majority carry on without a restart. The former fault [passed once](fault-check.md#the-check-after-a4278f1). |
+| `tests/upgrade.py` | **Looser.** It takes any version below 4 in mid-upgrade, so an early rise from 2 to 3 would pass. It should require the version that the cluster started with. |
+| `ShortOfRoom.*` in `takeover.test.cc` | New, but **loosened** after they failed. The first limits were 25 takeovers and 25% late, and the rule gives 139 and 50%. Two of the three now bound only moves. |
+| The suite `thread` | **Narrower** on purpose. It now skips `*Simulation.KeepsEveryPromise` and the new `Splitting.GivesTheExactSum*`. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `ShunOnlyOneOfTwoThatAreLate` | Reversed with its rule. Its successor has exact counts, and another test bounds how many are shunned. |
+| `GiveOneThatReturnsItsShare…`, `GiveOneThatKeepsDyingEverFewerChances` | The same assertions. Their times grew fourfold with the policy, so a machine that returns has 18 s to get its share, not 12. |
+| `NothingIsWrongWhileUnitsAreStoppedAndKilledAtRandom` | As strict on answers. Its last check, that a kill took effect, now waits, and throws after two minutes. |
+| `test_every_interface_warns_of_a_buffer_that_is_too_short` | As strict. It leaves out only the label's own `buffer=N`. |
+| `kernel.test.cc`, `reference.test.cc`, `window_part.test.cc`, `shot_decoder.test.cc`, `test_decode_rule.py`, `test_gaps.py` | As strict for the three older rules, but that `reference.test.cc` gives each 40th graph to `ensemble`. That rule is only sampled, and four of the kernel's extreme cases skip it. |
+| `GrowsOnlyTheEndsOfALongCluster` | The same bounds, at the pauses of long growth. It still fails if there is none. |
+| `SlowRoundsDoNotWaitForTheirWindow`, `StreamWalks.*`, `OnlyAReplicaThatAQuorumNeeds…` | The same assertions, after a setup that follows the new policy. |
+| The simulated job | A point that a result lacks counts as empty, and its counts are still checked. Using a device that isn't loaded now fails. |
+| The tests of `recover`, and `restores.py` | They pass `--gone`. One first requires the refusal without it. |
+| The other tests of versions and formats, the disks' tests, `model_rules.py` | They follow version 4, new signatures and the new layering. The simulated disk's buffer now starts dirty. |

@@ -956,6 +956,37 @@ The earlier bugs' scripts ran once, and only those that failed ran again.
 | 19 more of jobs | 1a49c91 | 17 pass. |
 | `a_job_catches_up_after_a_power_loss` and `…_after_faults_of_a_minority`, the other two | 1a49c91 | **Failed** on three cores that others saturated, four scripts at a time. Alone, they passed on 843e18f on three cores, and on c903f1f on eight. Load is the likely cause, but no run had both builds under the same. |
 
+## The check after a4278f1
+
+A model that wrote none of the code ran `scripts/faults run` on 8676c68, on four cores of one machine, at a load of 66 to 157 on 32. So no latency was judged, and no kill lost the page cache.
+Each run had a fresh seed, and ran once. **None had a violation**, no sweep had a wrong or missing round, and every job ended.
+
+| Run | Seed | Faults | Recorded rounds sent | The sweep's rounds | Jobs |
+|---|---|---|---|---|---|
+| 53 of the 91 faults at `--scale 0.1`, part 1 | 14040001 | 18 | 726,387 | 2,392,258 | 2 |
+| Part 2, with `full-disk:3` | 2972002 | 18 | 660,838 | 2,215,978 | 2 |
+| Part 3, with `stuck-disk:3` | 10727003 | 17 | 666,410 | 2,092,766 | 2 |
+| 13 units a node, `load.toml` at scale 1, with `low_latency` for its small streams and two more under `ensemble` | 6456004 | 14 | 378,735 | 11,546,474 | 4 |
+| 3 units a node, 100 streams of `low_latency` with 1,000 rounds a second at distance 5 | 17540005 | 14 | 349,558 | 17,354,700 | 6 |
+| The former `full-disk:3`, which frees the disks with no restart | 10690006 | 1 | 104,746 | 241,166 | 1 |
+
+**The runner as committed reaches neither socket threads nor the pool's thread.** Its nodes have 2 units, and those take 3 and 13. The fourth and fifth runs set the count from a script that isn't kept.
+Both had pauses, cuts and kills of a minority and of a majority or all, killed units, wiped journals and disks, three full and three stuck disks, and `leave-tail`. Threads were counted by name every 3 or 4 s.
+The fourth had five pool threads but never a socket thread, which also needs a busy loop and connection. The fifth had socket threads on two nodes through its pauses, cuts and stuck disks, and on up to four later.
+
+Reading six changes found no race, and no way to acknowledge or deliver without a synced majority:
+
+| Change | Why it holds |
+|---|---|
+| Acknowledging as a sync ends (b4a56b6), and a frame for each turn (5095703) | They move when a frame starts and when its end is heard. What waits for a frame still runs only after its sync. The deferred flush can't outlive its state, since a journal that is at home is never replaced. |
+| Frames laid out on the disk's thread (52cf73b) | A frame holds its payloads. The loop reads only its size until the write has ended. `is_checked` is never sent. |
+| Commits that ride on appends (53383a7) | The commit point is worked out as before, and only told later. |
+| Socket threads (ef9f901) | A connection moves between reads, with no write under way. Tasks cross in order. |
+| Lenders that take a model by name (0a52095) | The name is the hash of the bytes that were sent before. A borrower refuses a lender of another pool version. |
+
+Not checked: separate machines, upgrades, `replicas` and racks, restores of a majority, the soak, and splitting. `ensemble` met only the sweep's own checks, since no recorded stream has it.
+Nothing counted whether relays, link rests, windows in parts, hedges, lenders or shedding came into play. Two changes came later: to shedding (35f5be0), and for clang-tidy (644611b).
+
 ## What the first ten found
 
 | Finding | State |
