@@ -64,7 +64,6 @@ class Upgrade:
         return {stream["id"]: stream["acknowledged"] for stream in status["streams"]}
 
     def upgrade_node(self, node_id: int) -> None:
-        assert self.cluster.status()["cluster_version"] < 4
         wait_until(lambda: self.cluster.node(node_id)["safe_to_stop"])
         pid = self.cluster.node(node_id)["pid"]
         os.kill(pid, signal.SIGTERM)
@@ -98,7 +97,9 @@ class Upgrade:
         workload = self.job_sweep("job", JOB_RATE).workload
         self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[-1]
         self.hold("before the upgrade")
-        for node in self.cluster.status()["nodes"]:
+        before = self.cluster.status()
+        for node in before["nodes"]:
+            assert self.cluster.status()["cluster_version"] == before["cluster_version"] < 4
             self.upgrade_node(node["id"])
         wait_until(lambda: self.cluster.status()["cluster_version"] == 4)
         self.check_client(PROGRAM)
