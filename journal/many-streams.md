@@ -55,7 +55,15 @@ On three nodes at a thousandth of the rates for 12 s, 20 to 500 streams were lat
 Each stream's clock now starts and stops later, by up to 0.2 ms for each stream of the run and 2 s at most. Its rounds and counts are the same. **This makes the offered load smoother. It makes nothing faster,** so figures with and without it don't compare.
 Leaving the last window out of the lag was the other option, and would have hidden a real queue.
 
-A run with the stagger, on the same cores while the host's load was about 70, was far worse: a median lag of 5.5 s, against 30 ms. The host may explain that, and no pair on quiet cores has been run.
+A run with the stagger, on the same cores while the host's load was about 70, was far worse: a median lag of 5.5 s, against 30 ms. That didn't recur on 32 quiet EPYC cores, where ca35752 ran in turn with and without the stagger:
+`bench/job_start.py --nodes 5 --units 5 --scale 0.01 --seconds 20`, on the big night's 10,000 streams, with no TLS or faults.
+
+| Stagger | From `submit` to the clocks, s | p99 lag, ms | Streams over 50 ms | Cores |
+|---|---|---|---|---|
+| Off | 5.6, 5.7, 5.6 | 130, 123, 122 | 6,202, 5,343, 5,624 | 13.1, 13.2, 12.9 |
+| On | 5.4, 5.7, 5.1 | 23, 26, 24 | 0, 749, 25 | 15.0, 15.2, 14.2 |
+
+So one run of three holds with it, and none without, where most streams are late at the stop. It smooths the load, and makes the service no quicker. The short spells that remain aren't traced.
 
 ## A whole night
 
