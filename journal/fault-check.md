@@ -987,6 +987,38 @@ Reading six changes found no race, and no way to acknowledge or deliver without 
 Not checked: separate machines, upgrades, `replicas` and racks, restores of a majority, the soak, and splitting. `ensemble` met only the sweep's own checks, since no recorded stream has it.
 Nothing counted whether relays, link rests, windows in parts, hedges, lenders or shedding came into play. Two changes came later: to shedding (35f5be0), and for clang-tidy (644611b).
 
+## A second look at 60c96eb
+
+By a model that had written neither the two tests nor the client's code that it read.
+
+**`tests/upgrade.py` (a1e1ecd) is at least as strict as what it replaced.** Before each node's turn it required a version below 4. At the same moments it now requires that, and the version that the cluster started with.
+Both releases that can be upgraded live have version 2, so for them it equals 843e18f's `== 2`. This was read, and not run.
+
+**`ShortOfRoom.*` can't have their first limits back, because the rule misses them.** Those were 25 takeovers and 25% of the work late. They are fair: a perfect split has 12% late in the first case, and none in the second.
+While nothing bounded it, the second case's late share grew from 50 to 64% unseen. All three tests now bound lateness and takeovers, the first two just above the first row below. That stops further loss, and is no cure.
+
+| Takeovers, and work late | Room of 1.1 | Room of 1.24 | Room of 1.4 |
+|---|---|---|---|
+| The rule | 97, 72% | 132, 64% | 14, 0.1% |
+| "All are needed" is renewed while any machine is overloaded | 88, 73% | 95, 74% | The same |
+| A late machine doesn't lower its capacity | 160, 57% | 121, 34% | The same |
+| Both | 14, 26% | 48, 24% | The same |
+| Both, and one that has just inherited isn't shunned for its streams' lateness | 14, 26% | 38, 20% | The same, but another test fails |
+
+None of 20 such variants met the first limits, and none was tried on real machines.
+
+**No way was found to deliver a correction before a majority has synced its rounds, or twice.**
+
+| Suspected | Why it holds |
+|---|---|
+| An early correction leaves too soon | It needs its very mark, index and hash, from `Writer::commit_to`. Only a quorum's counted answers lead there, or a commit point that a promise reports. |
+| It depends on a later entry than its mark | The node names the last entry that its window touches, and a bare seal at the window's end. |
+| A seal or a fence replaces those rounds | The mark is then neither pending nor committed. All of that subscription is dropped, and asked for again under a new number. |
+| A committed correction passes a held one | Each subscription is one queue, and `Route` takes only a batch that starts at its `next`. |
+| A hedge, a reconnection or an earlier consumer repeats one | The same test. `next` only rises, on one thread, and a client uses no subscription's number again. |
+| The two ends are on different threads | They share a seat. Otherwise they would have different connections, and the node would send nothing early. |
+| Two workers take or count one batch | A batch and its place in the order are taken under one lock. The checker calls any batch out of turn wrong. |
+
 ## What the first ten found
 
 | Finding | State |

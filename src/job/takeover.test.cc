@@ -402,18 +402,21 @@ struct ShortOfRoom : FiveMachines {
 };
 
 TEST_F(ShortOfRoom, FewStreamsMoveWhenAllAreOverloaded) {
-  late_in(300s, 1.1);
-  EXPECT_LE(takeovers, 2 * streams.size());
-  EXPECT_LE(hand_overs, 5 * streams.size());
+  EXPECT_LE(late_in(300s, 1.1), 0.75);
+  EXPECT_LE(takeovers, 100);
+  EXPECT_LE(hand_overs, 250);
 }
 
 TEST_F(ShortOfRoom, OrWhenTheWeakMachineIsJustNeeded) {
-  late_in(300s, 1.24);
-  EXPECT_LE(takeovers, 2 * streams.size());
-  EXPECT_LE(hand_overs, 10 * streams.size());
+  EXPECT_LE(late_in(300s, 1.24), 0.65);
+  EXPECT_LE(takeovers, 140);
+  EXPECT_LE(hand_overs, 600);
 }
 
-TEST_F(ShortOfRoom, NothingIsLateIfItIsNot) { EXPECT_LE(late_in(300s, 1.4), 0.01); }
+TEST_F(ShortOfRoom, NothingIsLateIfItIsNot) {
+  EXPECT_LE(late_in(300s, 1.4), 0.01);
+  EXPECT_LE(takeovers, 25);
+}
 
 TEST_F(FiveMachines, TakeWhatFallsFarBehindOnASecondOneToo) {
   machines[1].delay = machines[2].delay = 1h;
