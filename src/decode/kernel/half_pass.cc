@@ -10,8 +10,7 @@
 namespace seamgrid::kernel {
 namespace {
 
-void start_weights(State& state) {
-  const HalfPass& pass = state.weighting->pass;
+void start_lowering(State& state, const HalfPass& pass) {
   const auto* const own = state.tables->at<Weights>(state.weighting->weights);
   state.weights = own->data();
   state.lowered_count = 0;
@@ -123,9 +122,7 @@ void drop_inner_rows(State& state) {
 
 void weigh_defects(State& state, const HalfPass& pass) {
   state.clock.turn_to(pass.guides == 0 ? Step::kPair : Step::kGuide);
-  state.weighting = &state.tables->weighting(pass);
-  state.part = &state.parts[index_of(pass.part)];
-  start_weights(state);
+  start_weights(state, pass);
   state.steps->weigh(state, state.part->defects, 0, state.part->stencils.data());
   check_room_for_weights(state);
   state.part->toggle_count = 0;
@@ -138,6 +135,12 @@ void weigh_defects(State& state, const HalfPass& pass) {
 }
 
 }  // namespace
+
+void start_weights(State& state, const HalfPass& pass) {
+  state.weighting = &state.tables->weighting(pass);
+  state.part = &state.parts[index_of(pass.part)];
+  start_lowering(state, pass);
+}
 
 void clear_cells(State& state, size_t begin, size_t end) {
   const auto start_of = [&](size_t layer) {

@@ -82,6 +82,8 @@ void prefetch_tables(State& state, std::span<const HalfPass> passes);
 
 // A half-pass.
 
+/// All that `weigh_rows` needs of `start_half_pass`.
+void start_weights(State& state, const HalfPass& pass);
 /// Weighs the part's defects, clears the cells, and divides the defects into `unpaired`, which it marks, and
 /// `hubs`. A guide whose plane is null gets one first.
 void start_half_pass(State& state, const HalfPass& pass);
