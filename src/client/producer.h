@@ -53,6 +53,9 @@ class ProducerHandle final : public StreamHandle {
   /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
   /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
   void take(const std::deque<RoundBatch>& batches, uint64_t held_back);
+  /// The notes (rounds/notes.h) of the stream's batches, from the one that holds round `from`, which no
+  /// cursor has passed. Call it before appending. It throws as `Client`'s methods do.
+  std::vector<Blob> read_notes(Round from);
 
  private:
   using State = ProducerCore::State;

@@ -26,6 +26,7 @@ Model Model::with_former(const Model& former) const {
 }
 
 bool Model::allows_length(Round shot_length) const {
+  if (steering_ == Steering::kWeightsAndSlot) return shot_length <= kMaxShotLength;
   if (has_one_length_) return shot_length == source_length_;
   if (shot_length == kEndless) return windowing_.core != 0;
   return shot_length >= folding_.slots() && shot_length <= kMaxShotLength &&

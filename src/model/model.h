@@ -23,7 +23,21 @@ constexpr uint32_t kModelVersion = 2;
 /// That of a graph whose weights have no unit and lie far apart (model/ratios.h). It has the arrays of
 /// version 2, for one round whose edges are all absent, and has a rule of its own.
 constexpr uint32_t kRatiosVersion = 3;
-constexpr uint32_t kHighestModelVersion = kRatiosVersion;
+/// That of a graph with many hubs (model/hubs.h). It is version 2, but its half-passes match exactly.
+constexpr uint32_t kMatchedVersion = 4;
+/// That of a model whose rounds may say more than their defects (rounds/steering.h). It has the arrays and
+/// the rules of version 2.
+constexpr uint32_t kSteeredVersion = 5;
+constexpr uint32_t kHighestModelVersion = kSteeredVersion;
+
+/// What a model's rounds say besides their defects.
+enum class Steering : uint32_t {
+  kNone,
+  kWeights,  ///< Other weights for some of their edges.
+  /// Those, and which of the model's slots describes them. Then `Model::kind` and `first_detector` take that
+  /// slot and kEndless, in place of a round and its shot's length.
+  kWeightsAndSlot,
+};
 
 constexpr Weight kMinWeight = 2;    ///< Of an edge that costs nothing.
 constexpr Weight kMaxWeight = 100;  ///< An edge that would weigh more is absent.
@@ -203,10 +217,13 @@ class Model {
   const Model* former() const { return former_.get(); }
   Model with_former(const Model& former) const;
 
-  /// kModelVersion, kRatiosVersion, or 1 for a model that release 1 compiled, which only the reference
-  /// decodes.
+  /// One of those above, or 1 for a model that release 1 compiled, which only the reference decodes.
   uint32_t version() const { return version_; }
-  bool suits_kernel() const { return version_ == kModelVersion; }
+  bool suits_kernel() const { return version_ != 1 && version_ != kRatiosVersion; }
+  /// kNone, unless it has kSteeredVersion.
+  Steering steering() const { return steering_; }
+  /// The same graph, which must have kModelVersion, with kSteeredVersion.
+  Model steered(Steering steering) const;
   const PartTraits& parts() const { return parts_; }
   /// The most rounds between an edge and a backer. Backers lie within the shot at every allowed length.
   uint32_t backer_reach() const { return backer_reach_; }
@@ -227,7 +244,7 @@ class Model {
   /// The shot length of the text that this was compiled from.
   Round source_length() const { return source_length_; }
   /// Whether shots may have this length. One that repeats allows the head, one or more whole periods and
-  /// the tail, and also kEndless if it is windowed.
+  /// the tail, and also kEndless if it is windowed. One whose rounds name their slots allows any.
   bool allows_length(Round shot_length) const;
   /// The shot-wide number of a round's first detector. `round` may be `shot_length`, for the total.
   uint64_t first_detector(Round round, Round shot_length) const;
@@ -254,6 +271,7 @@ class Model {
   size_t size_without_rivals_ = 0;
   std::shared_ptr<const Model> former_;
   uint32_t version_ = kModelVersion;
+  Steering steering_ = Steering::kNone;
   PartTraits parts_;
   uint32_t backer_reach_ = 0;
   Folding folding_;

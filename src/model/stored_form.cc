@@ -72,6 +72,12 @@ ModelHeader read_header(ByteView bytes) {
   return header;
 }
 
+Model with_header(ByteView bytes, const ModelHeader& header) {
+  Bytes changed(bytes.begin(), bytes.end());
+  std::memcpy(changed.data(), &header, sizeof header);
+  return Model(Blob(std::move(changed)));
+}
+
 }  // namespace
 
 Blob store_model(const ModelParts& parts) {
@@ -103,6 +109,7 @@ Model Model::trusted(Blob bytes) {
   Model model;
   model.bytes_ = std::move(bytes);
   model.version_ = header.version;
+  if (header.version == kSteeredVersion) model.steering_ = header.steering;
   model.folding_ = header.folding;
   model.windowing_ = header.windowing;
   model.source_length_ = header.source_length;
@@ -143,9 +150,16 @@ Model Model::trusted(Blob bytes) {
 Model Model::with_windowing(Windowing windowing) const {
   ModelHeader header = read_header(bytes_.view());
   header.windowing = windowing;
-  Bytes changed(bytes_.view().begin(), bytes_.view().end());
-  std::memcpy(changed.data(), &header, sizeof header);
-  return Model(Blob(std::move(changed)));
+  return with_header(bytes_.view(), header);
+}
+
+Model Model::steered(Steering steering) const {
+  if (version_ != kModelVersion)
+    throw Error("only a model that was compiled from an error model can take other weights in each round");
+  ModelHeader header = read_header(bytes_.view());
+  header.version = kSteeredVersion;
+  header.steering = steering;
+  return with_header(bytes_.view(), header);
 }
 
 }  // namespace seamgrid

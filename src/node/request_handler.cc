@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "catalog/job_plans.h"
 #include "decode/rule.h"
+#include "rounds/notes.h"
 #include "rounds/window_size.h"
 
 namespace seamgrid {
@@ -126,7 +127,29 @@ struct RequestHandler {
         put.id, [bytes = put.bytes](const auto& give) { give(bytes); }, done);
   }
 
+  void give_notes(StreamId stream, const wire::NotesWanted& wanted) const {
+    if (!record(stream)) return;
+    constexpr size_t kMostSearched = size_t{1} << 20;
+    wire::Notes page{.until = wanted.from};
+    std::string obstacle = "this node doesn't have those rounds at hand";
+    try {
+      roundlog::ReadPoint point{stream, wanted.from};
+      for (size_t searched = 0; searched < kMostSearched && parts.log.reaches(stream, wanted.end);) {
+        const std::optional<RoundBatch> batch = parts.log.read(point);
+        if (!batch) break;
+        find_notes(batch->defects, page.notes);
+        page.until = batch->extent.end().round;
+        searched += batch->defects.size() + roundlog::kEntryOverhead;
+      }
+    } catch (const Error& error) {
+      obstacle = error.what();
+    }
+    if (page.until == wanted.from) return reply({.outcome = Outcome::kUnavailable, .reason = obstacle});
+    reply({.notes = std::move(page)});
+  }
+
   void operator()(const wire::HasModel& request) const {
+    if (request.notes) return give_notes(request.stream, *request.notes);
     with_model(request.stream, [reply = reply](const Blob&) { reply({}); });
   }
 

@@ -110,10 +110,25 @@ struct PutModel {
   SG_FIELDS(id, bytes, to_come)
 };
 
+/// Asks for the notes (rounds/notes.h) of some committed batches, from the one that holds round `from`.
+struct NotesWanted {
+  Round from = 0;
+  roundlog::Mark end;  ///< Only a replica whose log goes on from this may answer.
+  SG_FIELDS(from, end)
+};
+
+struct Notes {
+  std::vector<Blob> notes;
+  Round until = 0;  ///< The end of the last batch that was searched.
+  SG_FIELDS(notes, until)
+};
+
 /// Whether the node has the model of this stream.
 struct HasModel {
   StreamId stream = 0;
-  SG_FIELDS(stream)
+  /// Asks for these instead. An earlier release ignores this, but would reject a new kind of request.
+  std::optional<NotesWanted> notes;
+  SG_FIELDS(stream, notes)
 };
 
 struct GetModel {
@@ -148,7 +163,8 @@ struct Response {
   double cpu_seconds = 0;
   uint64_t to_come = 0;   ///< The bytes of the model that later answers bring.
   uint64_t revision = 0;  ///< Of the node's copy of the catalog.
-  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision)
+  std::optional<Notes> notes;
+  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes)
 };
 
 /// Asks what has become of a stream that a replica disowned.

@@ -5,7 +5,8 @@
 //   the low k bits of each gap, padded to a byte,
 //   the rest of each gap in unary (that many 0s, then a 1), padded to a byte.
 //
-// A gap is the number of absent indices before an item. Bits fill bytes from the lowest.
+// A gap is the number of absent indices before an item. Bits fill bytes from the lowest. A block of no
+// rounds is a note.
 
 #include "rounds/codec.h"
 
@@ -15,6 +16,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "rounds/notes.h"
 #include "rounds/rice/rice.h"
 
 namespace seamgrid {
@@ -142,6 +144,19 @@ CodeSlice slice_code(ByteView code, size_t skip, size_t count) {
   } catch (const Error&) {  // `decode_rounds` will meet the same damage, and report it.
   }
   return slice;
+}
+
+void append_note(ByteView note, Bytes& code) {
+  std::array<uint8_t, 2 * kMaxVarintBytes + 1> header{};
+  code.insert(code.end(), header.data(), put_varint(note.size(), put_varint(0, header.data())));
+  code.insert(code.end(), note.begin(), note.end());
+}
+
+void find_notes(const Blob& code, std::vector<Blob>& notes) {
+  for (ByteView rest = code.view(); !rest.empty();) {
+    const auto [rounds, body] = take_block(rest);
+    if (rounds == 0) notes.push_back(code.slice(body.data() - code.view().data(), body.size()));
+  }
 }
 
 }  // namespace seamgrid

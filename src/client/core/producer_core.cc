@@ -11,6 +11,7 @@ constexpr uint32_t kJoinedRounds = 4096;
 constexpr Duration kSupplyEvery = std::chrono::seconds(5);
 /// A node that can't read the catalog has said so by then.
 constexpr Duration kRefreshTimeout = std::chrono::seconds(5);
+constexpr Duration kNotesTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -69,6 +70,16 @@ void ProducerCore::recheck() {
                                          writer_.forget_refusals(core_.loop().now());
                                          touch();
                                        });
+}
+
+Pending ProducerCore::ask_for_notes(Round from, size_t first, Callback<Requests::Response> done) {
+  std::vector<NodeId> nodes = replicas();
+  std::ranges::rotate(nodes, nodes.begin() + first % nodes.size());
+  return core_.requests().ask_any({wire::HasModel{id(), wire::NotesWanted{from, writer_.end().mark}},
+                                   {core_.loop().now(), kNotesTimeout},
+                                   first,
+                                   std::move(nodes)},
+                                  std::move(done));
 }
 
 bool ProducerCore::advance(Time now) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/core/requests.h"
 #include "client/core/stream_end.h"
 #include "log/writer.h"
 
@@ -53,6 +54,10 @@ class ProducerCore final : public StreamEnd {
   /// Finds out whether the nodes refuse under the limits that hold now. It has its answer once they say that
   /// the shot can't fit, or save more of it.
   void recheck();
+
+  std::vector<NodeId> replicas() const { return writer_.placement().members(); }
+  /// Asks the replicas in turn, from the `first`-th.
+  Pending ask_for_notes(Round from, size_t first, Callback<Requests::Response> done);
 
  private:
   struct Queued {
