@@ -3,13 +3,18 @@
 agreement   Points from 1e-5 to 1e-8 a round, both counted and split. --circuit adds your own files.
 coverage    How many of 100 independent 95% intervals cover the exact rate of a repetition code, and how
             many cover their own mean for a circuit.
+rare        The same for repetition codes with random rare links, bursts and shortcuts.
+burst       The same for a circuit with one rare burst, against Stim's shots with the burst certain.
 cost        The CPU time of one point.
 """
 
 import argparse
+import functools
 import json
 import math
+import operator
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -18,8 +23,9 @@ import numpy as np
 import stim
 
 import seamgrid
+from seamgrid.circuits import modular_memory
 
-PROGRAM = Path(__file__).resolve().parent.parent / "build/seamgrid"
+PROGRAM = Path(sys.executable).with_name("seamgrid")
 KEYS = ("distance", "p_bulk", "p_seam", "modules", "basis", "rule")
 POINTS = [
     (3, 0.0001, 0.001, [2, 1], "Z", "correlated"),
@@ -93,12 +99,32 @@ def agreement(arguments: argparse.Namespace) -> None:
     )
 
 
-def exact_rate(model: stim.DetectorErrorModel, distance: int, chance: float) -> float:
-    """By decoding every pattern of errors."""
-    errors = (np.arange(2**distance)[:, None] >> np.arange(distance) & 1).astype(bool)
-    predicted = seamgrid.Decoder.from_detector_error_model(model).decode_batch(errors[:, 1:] ^ errors[:, :-1])
-    counts = errors[predicted[:, 0] != errors[:, 0]].sum(axis=1)
-    return float(np.sum(chance**counts * (1 - chance) ** (distance - counts)))
+def exact_rate(model: stim.DetectorErrorModel) -> float:
+    """By decoding every syndrome. The model has one observable."""
+    detectors = model.num_detectors
+    states = np.arange(2 << detectors)  # The highest bit is the observable.
+    chances = (states == 0).astype(float)
+    for error in str(model).splitlines():
+        name, *targets = error.replace(" ^", "").split()
+        flips = functools.reduce(
+            operator.xor, (1 << (int(t[1:]) if t[0] == "D" else detectors) for t in targets)
+        )
+        chance = float(name[len("error(") : -1])
+        chances = (1 - chance) * chances + chance * chances[states ^ flips]
+    bits = (states[:, None] >> np.arange(detectors + 1) & 1).astype(bool)
+    decoder = seamgrid.Decoder.from_detector_error_model(model, enable_correlations=True)
+    return float(chances[decoder.decode_batch(bits[:, :-1])[:, 0] != bits[:, -1]].sum())
+
+
+def links_of(distance: int) -> list[str]:
+    """Of a repetition code."""
+    return ["D0 L0", *(f"D{i} D{i + 1}" for i in range(distance - 2)), f"D{distance - 2}"]
+
+
+def split_model(model: stim.DetectorErrorModel, error: float, copies: int = 1) -> list[Any]:
+    with tempfile.NamedTemporaryFile(suffix=".dem") as file:
+        model.to_file(file.name)
+        return split({"dem": file.name}, error, copies)
 
 
 def print_coverage(name: str, points: list[Any], truth: float | None) -> None:
@@ -125,16 +151,44 @@ def circuit_of(arguments: argparse.Namespace) -> dict[str, Any]:
 
 
 def coverage(arguments: argparse.Namespace) -> None:
-    distance, chance = 15, 0.0045
-    links = ["D0 L0", *(f"D{i} D{i + 1}" for i in range(distance - 2)), f"D{distance - 2}"]
-    model = stim.DetectorErrorModel("\n".join(f"error({chance}) {link}" for link in links))
-    with tempfile.NamedTemporaryFile(suffix=".dem") as file:
-        model.to_file(file.name)
-        points = split({"dem": file.name}, arguments.error, arguments.copies)
-    print_coverage("repetition code", points, exact_rate(model, distance, chance))
+    model = stim.DetectorErrorModel("\n".join(f"error(0.0045) {link}" for link in links_of(15)))
+    print_coverage(
+        "repetition code", split_model(model, arguments.error, arguments.copies), exact_rate(model)
+    )
     print_coverage(
         f"d={arguments.distance}", split(circuit_of(arguments), arguments.error, arguments.copies), None
     )
+
+
+def rare(arguments: argparse.Namespace) -> None:
+    for seed in range(arguments.models):
+        random = np.random.default_rng(seed)
+        links, lines = links_of(13), []
+        for link in links:
+            lines.append(f"error({10 ** -(random.uniform(3, 9) if random.random() < 0.1 else 2.5)}) {link}")
+        for _ in range(random.integers(1, 5)):
+            size = random.integers(2, 7)
+            first = random.integers(12 - size)
+            burst = " ^ ".join(random.choice(links, size, replace=False))
+            targets = burst if random.random() < 0.7 else f"D{first} D{first + size}"
+            lines.append(f"error({10 ** -random.uniform(2.5, 2.2 * size)}) {targets}")
+        model = stim.DetectorErrorModel("\n".join(lines))
+        print_coverage(str(seed), split_model(model, arguments.error, arguments.copies), exact_rate(model))
+
+
+def burst(arguments: argparse.Namespace) -> None:
+    distance, chance, shots = arguments.distance, 1e-8, 2_000_000
+    circuit = modular_memory(distance=distance, rounds=distance, p_bulk=0.0001, p_seam=0.001)
+    code = circuit.detector_error_model(decompose_errors=True).flattened()
+    chain = [str(error).split(" ", 1)[1] for error in code.shortest_graphlike_error()]
+    targets = " ^ ".join(chain[: distance // 2])
+    model, certain = (code + stim.DetectorErrorModel(f"error({p}) {targets}") for p in (chance, 1))
+    events, flips, _ = certain.compile_sampler().sample(shots, bit_packed=True)
+    decoder = seamgrid.Decoder.from_detector_error_model(model, enable_correlations=True)
+    errors = (decoder.decode_batch(events, bit_packed_shots=True) != flips).sum()
+    own = split_model(code, arguments.error)[0]["per_shot"]
+    points = split_model(model, arguments.error, arguments.copies)
+    print_coverage(f"{own:.1e} without it, {errors} errors with it", points, own + chance * errors / shots)
 
 
 def cost(arguments: argparse.Namespace) -> None:
@@ -143,12 +197,13 @@ def cost(arguments: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    checks = {check.__name__: check for check in (agreement, coverage, cost)}
+    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, cost)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--error", type=float, default=0.1, help="max_relative_error")
     parser.add_argument("--distance", type=int, default=21)
     parser.add_argument("--p_seam", type=float, default=0.01)
+    parser.add_argument("--models", type=int, default=40)
     parser.add_argument("--copies", type=int, default=100)
     parser.add_argument("--circuit", type=Path, nargs="*", default=[], help="named such as d=3,rounds=9.stim")
     arguments = parser.parse_args()

@@ -5,8 +5,9 @@
 
 namespace seamgrid::splitting {
 
-FaultProcess::Table::Table(const Mechanisms& round, std::vector<uint32_t> chosen)
-    : mechanisms(std::move(chosen)) {
+FaultProcess::Table::Table(const FaultSpace& space, uint32_t origin_, std::vector<uint32_t> chosen)
+    : origin(origin_), mechanisms(std::move(chosen)) {
+  const Mechanisms& round = space.tables[origin];
   std::vector<double> rates;
   for (const uint32_t mechanism : mechanisms) mean += rates.emplace_back(round.rates[mechanism]);
   if (mean > 0) place = AliasTable(rates);
@@ -16,18 +17,7 @@ FaultProcess::FaultProcess(const FaultSpace& space) : table_of_(space.table_of) 
   for (const Mechanisms& round : space.tables) {
     std::vector<uint32_t> all(round.all.size());
     std::iota(all.begin(), all.end(), 0);
-    tables_.emplace_back(round, std::move(all));
-  }
-  add_up();
-}
-
-FaultProcess::FaultProcess(const FaultSpace& space, const Choice& chosen) : table_of_(space.table_of) {
-  for (size_t table = 0; table < chosen.size(); ++table) {
-    std::vector<uint32_t> listed;
-    for (uint32_t i = 0; i < chosen[table].size(); ++i) {
-      if (chosen[table][i]) listed.push_back(i);
-    }
-    tables_.emplace_back(space.tables[table], std::move(listed));
+    tables_.emplace_back(space, tables_.size(), std::move(all));
   }
   add_up();
 }
@@ -38,15 +28,35 @@ FaultProcess::FaultProcess(const FaultSpace& space, const Faults& faults)
   for (const Fault& fault : faults) by_round[fault.round].insert(fault.mechanism);
   for (const auto& [round, listed] : by_round) {
     table_of_[round] = tables_.size();
-    tables_.emplace_back(space.of_round(round), std::vector(listed.begin(), listed.end()));
+    tables_.emplace_back(space, space.table_of[round], std::vector(listed.begin(), listed.end()));
   }
   add_up();
+}
+
+FaultProcess FaultProcess::only(const FaultSpace& space,
+                                const std::function<bool(uint32_t, uint32_t)>& keeps) const {
+  FaultProcess part;
+  part.table_of_ = table_of_;
+  for (const Table& table : tables_) {
+    std::vector<uint32_t> kept = table.mechanisms;
+    std::erase_if(kept, [&](uint32_t mechanism) { return !keeps(table.origin, mechanism); });
+    part.tables_.emplace_back(space, table.origin, std::move(kept));
+  }
+  part.add_up();
+  return part;
+}
+
+void FaultProcess::for_each(const std::function<void(uint32_t, uint32_t, uint32_t)>& visit) const {
+  for (const Table& table : tables_) {
+    for (const uint32_t mechanism : table.mechanisms) visit(table.origin, mechanism, table.rounds);
+  }
 }
 
 void FaultProcess::add_up() {
   std::vector<double> by_round;
   for (const uint32_t table : table_of_) {
     mean_ += by_round.emplace_back(tables_[table].mean);
+    ++tables_[table].rounds;
     mechanisms_ += tables_[table].mechanisms.size();
   }
   if (mean_ > 0) round_ = AliasTable(by_round);
@@ -59,7 +69,7 @@ bool FaultProcess::has(Fault fault) const {
 Fault FaultProcess::draw(Dice& dice) const {
   const uint32_t round = round_.draw(dice.word());
   const Table& table = tables_[table_of_[round]];
-  return {round, table.mechanisms[table.place.draw(dice.word())], static_cast<uint32_t>(dice.word())};
+  return {round, table.mechanisms[table.place.draw(dice.word())], static_cast<uint32_t>(dice.word() >> 40)};
 }
 
 }  // namespace seamgrid::splitting

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "sweep/splitting/dice.h"
 #include "sweep/splitting/fault_space.h"
 
@@ -8,14 +10,15 @@ namespace seamgrid::splitting {
 /// A Poisson process of faults: all of a space's, or some.
 class FaultProcess {
  public:
-  /// By table of the space, and by mechanism.
-  using Choice = std::vector<std::vector<uint8_t>>;
-
   explicit FaultProcess(const FaultSpace& space);
-  /// The chosen mechanisms, in every round that has them.
-  FaultProcess(const FaultSpace& space, const Choice& chosen);
   /// The mechanisms of these faults, each in its own round.
   FaultProcess(const FaultSpace& space, const Faults& faults);
+
+  /// Those of its mechanisms that `keeps` wants. Tables are the space's, here and below.
+  FaultProcess only(const FaultSpace& space,
+                    const std::function<bool(uint32_t table, uint32_t mechanism)>& keeps) const;
+  /// A mechanism may be visited again, for other rounds.
+  void for_each(const std::function<void(uint32_t table, uint32_t mechanism, uint32_t rounds)>& visit) const;
 
   /// Of the faults in a shot.
   double mean() const { return mean_; }
@@ -28,12 +31,15 @@ class FaultProcess {
  private:
   struct Table {
     Table() = default;
-    Table(const Mechanisms& round, std::vector<uint32_t> chosen);
+    Table(const FaultSpace& space, uint32_t origin, std::vector<uint32_t> chosen);
 
+    uint32_t origin = 0;               ///< The space's table.
+    uint32_t rounds = 0;               ///< That use this one.
     std::vector<uint32_t> mechanisms;  ///< Sorted.
     AliasTable place;                  ///< In those.
     double mean = 0;
   };
+  FaultProcess() = default;
   void add_up();
 
   std::vector<Table> tables_;

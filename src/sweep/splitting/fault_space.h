@@ -8,7 +8,8 @@ namespace seamgrid::splitting {
 struct Fault {
   uint32_t round;
   uint32_t mechanism;
-  uint32_t rank;  ///< Random. The lowest of a group is its first.
+  uint32_t rank : 24;   ///< Random. The lowest of a group is its first.
+  uint32_t source : 8;  ///< Which of a mixture's heated processes drew it.
 };
 /// All that happened in one shot, in any order.
 using Faults = std::vector<Fault>;

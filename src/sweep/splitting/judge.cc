@@ -7,6 +7,11 @@
 #include "noise/generator.h"
 
 namespace seamgrid::splitting {
+namespace {
+
+[[noreturn]] void throw_uncorrected() { throw Error("a shot got no correction that cancels its syndrome"); }
+
+}  // namespace
 
 Judge::Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std::function<bool()> gives_up)
     : space_(space),
@@ -26,6 +31,16 @@ std::span<const uint8_t> Judge::failures(std::span<const Faults> shots) {
   return failures_;
 }
 
+int64_t Judge::correction_edges(const Faults& faults) {
+  if (gives_up_()) throw GivenUp();
+  defects_.clear();
+  flipped_.assign(words_, 0);
+  add_shot(faults, flipped_);
+  RoundLists corrections;
+  if (!decoder_.decode(space_.rounds(), defects_, corrections)) throw_uncorrected();
+  return std::ssize(corrections.items);
+}
+
 void Judge::judge_together(std::span<const Faults> shots) {
   const Round length = space_.rounds();
   const auto part = [&](std::span<uint64_t> all, size_t shot) { return all.subspan(shot * words_, words_); };
@@ -37,7 +52,7 @@ void Judge::judge_together(std::span<const Faults> shots) {
   for (size_t i = 0; i < shots.size(); ++i) {
     if (!all_predicted &&
         !decoder_.predict(length, RoundsView(defects_).slice(i * length, length), part(predicted_, i)))
-      throw Error("a shot got no correction that cancels its syndrome");
+      throw_uncorrected();
     failures_.push_back(!std::ranges::equal(part(predicted_, i), part(flipped_, i)));
   }
 }
@@ -66,7 +81,7 @@ void Judge::add_shot(const Faults& faults, std::span<uint64_t> observables) {
     for (const Mechanisms::Mechanism& usual : space_.of_round(round).usual) flip(round, usual, observables);
   }
   grouped_.clear();
-  for (const auto [round, number, rank] : faults) {
+  for (const auto [round, number, rank, source] : faults) {
     const Mechanisms::Mechanism& mechanism = space_.of_round(round).all[number];
     if (mechanism.group == 0) {
       flip(round, mechanism, observables);

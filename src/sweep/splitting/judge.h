@@ -19,6 +19,8 @@ class Judge {
   /// By shot: 1 if any observable is predicted wrongly. It lasts until the next call. Throws `GivenUp`, or
   /// `Error` if no correction cancels some shot's syndrome.
   std::span<const uint8_t> failures(std::span<const Faults> shots);
+  /// How many edges correct this shot. It leaves the result of `failures` alone.
+  int64_t correction_edges(const Faults& faults);
 
   uint32_t detectors() const { return space_.first_detector.back(); }
   uint64_t decoded() const { return decoded_; }

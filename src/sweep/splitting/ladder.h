@@ -6,17 +6,22 @@
 
 namespace seamgrid::splitting {
 
-/// The heats by which a process comes down from one at which failures can be counted.
+/// The heats by which a mixture comes down from one at which failures can be counted.
 struct Ladder {
-  /// By a small run of its own. Nothing if no heat makes enough shots fail.
-  static std::optional<Ladder> find(FaultProcess process, Judge& judge, Dice& dice);
+  /// By a small run of its own, which also sets the mixture's exponents. If no heat makes enough shots fail,
+  /// it has only heat 1, and so counts.
+  static Ladder find(Mixture mixture, Judge& judge, Dice& dice);
 
   /// Failing shots at heat 1. The work is in proportion to `size`, and the variance falls with it.
-  Population descend(uint32_t size, Judge& judge, Dice& dice) const;
+  Population descend(double size, Judge& judge, Dice& dice) const;
 
-  FaultProcess process;
-  std::vector<double> heats;  ///< Invariant: they fall, and the last is 1.
-  double hot_chance = 1;      ///< About that of a failure at the first.
+  Mixture mixture;
+  std::vector<double> heats = {1};  ///< Invariant: they fall, and the last is 1.
+  double hot_chance = 1;            ///< About that of a failure at the first.
+  double cold_chance = 0;           ///< The same at the last. It has no bias, but is mostly too low.
 };
+
+/// The least at which enough shots fail, if any.
+std::optional<double> heat_needed(const Mixture& mixture, Judge& judge, Dice& dice);
 
 }  // namespace seamgrid::splitting

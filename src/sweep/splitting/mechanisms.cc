@@ -69,6 +69,8 @@ void add_classes(const NoiseTable& table, Mechanisms& round) {
   const std::vector<double> shares = chances_in(table.event_class);
   for (size_t i = 0; i < classes; ++i) {
     const auto [shape, first, count] = array_in<NoiseTable::Class>(table.classes)[i];
+    if (const double step = std::max(events, 1.0) * chance_of(1); events * shares[i] < 1e4 * step)
+      round.rounding += step;
     const uint32_t first_group = table.groups == 0 ? 0 : table.first_groups[i];
     for (uint32_t k = 0; k < count; ++k) {
       const Flips flips = array_in<Flips>(table.members)[first + k] + shape;

@@ -30,6 +30,8 @@ struct Mechanisms {
   std::vector<Mechanism> all;
   std::vector<double> rates;     ///< As in `all`.
   std::vector<Mechanism> usual;  ///< They happen in a round without faults.
+  /// By how much the rates that are too small for the table's 64 bits may be off, in all.
+  double rounding = 0;
   /// Invariant: kPlaces of them can be read from any mechanism's first.
   std::vector<uint32_t> targets;
 };

@@ -5,9 +5,23 @@
 
 namespace seamgrid::splitting {
 
-/// None of these can bias a run's estimate. They set its cost, its spread, and how well intervals cover.
-/// journal/splitting.md has what was tried.
+/// None of these but `kLeftOut` and `kMostRounding` can bias a run's estimate. They set its cost, its spread,
+/// and how well intervals cover. journal/splitting.md has what was tried.
 struct Policy {
+  // Faults of one size are common from the rate up to which they make this share of all, or this many a shot.
+  static constexpr double kCommonShare = 0.01;
+  static constexpr double kCommonFaults = 0.1;
+  static constexpr double kCommonSpread = 5;  ///< So are those that are rarer by no more than this.
+  static constexpr double kClassSpread = 30;  ///< Of the rates in a rare class.
+  static constexpr uint32_t kMostPinned = 3;  ///< Of one rare class.
+  /// Shots with so many rare faults that they are this share of the failing ones are taken not to fail.
+  static constexpr double kLeftOut = 1e-4;
+  static constexpr double kMostRounding = 1e-3;  ///< Of the rate, from `Mechanisms::rounding`.
+  static constexpr size_t kMostStrata = 200;
+  /// A stratum with less than this share of the scouts' failures gets smaller runs, down to the other share.
+  static constexpr double kMinorShare = 0.01;
+  static constexpr double kLeastEffort = 0.125;
+
   // Finding a ladder.
   static constexpr uint64_t kScoutingTries = 1000;
   static constexpr size_t kScouts = 32;
@@ -44,6 +58,7 @@ struct Policy {
   static constexpr double kMostRelativeError = 0.25;
 };
 
+static_assert(Policy::kMostStrata / Policy::kMostPinned < 255, "`Fault::source` numbers the heated classes");
 static_assert(Policy::kScoutingTries * Policy::kLeastHotChance >= 5, "luck would pick the heat");
 
 }  // namespace seamgrid::splitting

@@ -6,16 +6,29 @@
 #include "sweep/splitting/policy.h"
 
 namespace seamgrid::splitting {
+namespace {
 
-Population::Population(const FaultProcess& process, Judge& judge, Dice& dice, double heat, uint64_t tries,
+using Heated = Mixture::Heated;
+
+auto by_process(const Mixture& mixture, const auto& value_of) {
+  std::vector<decltype(value_of(mixture.heated[0]))> values;
+  std::ranges::transform(mixture.heated, std::back_inserter(values), value_of);
+  return values;
+}
+
+}  // namespace
+
+Population::Population(const Mixture& mixture, Judge& judge, Dice& dice, double heat, uint64_t tries,
                        size_t size)
-    : process_(process), judge_(judge), dice_(dice), heat_(heat), shots_(size) {
-  const PoissonTable count(heat * process.mean());
+    : mixture_(mixture), judge_(judge), dice_(dice), heat_(heat), shots_(size) {
+  const auto counts =
+      by_process(mixture, [&](const Heated& each) { return PoissonTable(each.mean_at(heat)); });
   for (uint64_t done = 0; done < tries; done += size) {
     const std::span drawn = std::span(shots_).first(std::min(size, tries - done));
     for (Faults& faults : drawn) {
       faults.clear();
-      add_faults(count, faults);
+      for (const Mixture::Process& pinned : mixture.pinned) faults.push_back(pinned->draw(dice));
+      add_faults(counts, faults);
     }
     const std::span fails = judge.failures(drawn);
     for (size_t i = 0; i < drawn.size(); ++i) {
@@ -26,14 +39,17 @@ Population::Population(const FaultProcess& process, Judge& judge, Dice& dice, do
   resample();
 }
 
-void Population::add_faults(const PoissonTable& count, Faults& faults) {
-  for (uint32_t left = count.draw(dice_.word()); left > 0; --left) faults.push_back(process_.draw(dice_));
+void Population::add_faults(std::span<const PoissonTable> counts, Faults& faults) {
+  for (size_t source = 0; source < counts.size(); ++source) {
+    const FaultProcess& process = *mixture_.heated[source].process;
+    for (uint32_t left = counts[source].draw(dice_.word()); left > 0; --left)
+      faults.emplace_back(process.draw(dice_)).source = source;
+  }
 }
 
-void Population::remove_faults(double share, Faults& faults) {
-  const uint64_t threshold = chance_threshold(share);
-  for (size_t i = faults.size(); i-- > 0;) {
-    if (dice_.word() >= threshold) continue;
+void Population::remove_faults(std::span<const uint64_t> thresholds, Faults& faults) {
+  for (size_t i = faults.size(); i-- > mixture_.pinned.size();) {
+    if (dice_.word() >= thresholds[faults[i].source]) continue;
     faults[i] = faults.back();
     faults.pop_back();
   }
@@ -41,17 +57,23 @@ void Population::remove_faults(double share, Faults& faults) {
 
 double Population::cool_to(double heat) {
   if (shots_.empty()) return 0;
-  return (heat_ - heat) * process_.mean() < Policy::kMostReweighedFaults ? reweigh_to(heat) : thin_to(heat);
+  const double fewer = mixture_.mean_at(heat_) - mixture_.mean_at(heat);
+  return fewer < Policy::kMostReweighedFaults ? reweigh_to(heat) : thin_to(heat);
 }
 
 // The weights swing with the number of harmless faults. But no shot is lost by chance, so where those are
 // few, a scarce way of failing lasts until it matters.
 double Population::reweigh_to(double heat) {
-  const double if_empty = std::exp((heat_ - heat) * process_.mean()) / static_cast<double>(shots_.size());
+  const double if_empty =
+      std::exp(mixture_.mean_at(heat_) - mixture_.mean_at(heat)) / static_cast<double>(shots_.size());
   double sum = 0;
   weights_.clear();
-  for (const Faults& shot : shots_)
-    sum += weights_.emplace_back(if_empty * std::pow(heat / heat_, shot.size()));
+  for (const Faults& shot : shots_) {
+    double power = 0;
+    for (const Fault fault : std::span(shot).subspan(mixture_.pinned.size()))
+      power += mixture_.heated[fault.source].exponent;
+    sum += weights_.emplace_back(if_empty * std::pow(heat / heat_, power));
+  }
   heat_ = heat;
   trials_.resize(shots_.size());
   std::swap(trials_, shots_);
@@ -64,8 +86,12 @@ double Population::reweigh_to(double heat) {
 // weighed by the tries that it takes to find such faults, which are 1/q on average. Harmless faults play no
 // part.
 double Population::thin_to(double heat) {
-  const PoissonTable more((heat_ - heat) * process_.mean());
-  for (Faults& shot : shots_) remove_faults(1 - heat / heat_, shot);
+  const auto more = by_process(
+      mixture_, [&](const Heated& each) { return PoissonTable(each.mean_at(heat_) - each.mean_at(heat)); });
+  const auto lost = by_process(mixture_, [&](const Heated& each) {
+    return chance_threshold(1 - std::pow(heat / heat_, each.exponent));
+  });
+  for (Faults& shot : shots_) remove_faults(lost, shot);
   heat_ = heat;
   std::vector<size_t> open;
   for (size_t i = 0; const uint8_t fails : judge_.failures(shots_)) {
@@ -94,10 +120,15 @@ double Population::thin_to(double heat) {
 }
 
 void Population::stir(double share) {
-  const PoissonTable fresh(share * heat_ * process_.mean());
+  const auto fresh =
+      by_process(mixture_, [&](const Heated& each) { return PoissonTable(share * each.mean_at(heat_)); });
+  const std::vector lost(fresh.size(), chance_threshold(share));
   trials_.resize(std::max(trials_.size(), shots_.size()));
   for (size_t i = 0; i < shots_.size(); ++i) {
-    remove_faults(share, trials_[i] = shots_[i]);
+    remove_faults(lost, trials_[i] = shots_[i]);
+    for (size_t k = 0; k < mixture_.pinned.size(); ++k) {
+      if (dice_.fraction() < share) trials_[i][k] = mixture_.pinned[k]->draw(dice_);
+    }
     add_faults(fresh, trials_[i]);
   }
   const std::span fails = judge_.failures(std::span(trials_).first(shots_.size()));

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "sweep/splitting/fault_process.h"
 #include "sweep/splitting/judge.h"
+#include "sweep/splitting/mixture.h"
 
 namespace seamgrid::splitting {
 
-/// Failing shots of a process whose rates are multiplied by a *heat*. The decoder keeps its own weights.
+/// Failing shots of a mixture whose rates are raised by a *heat*. The decoder keeps its own weights.
 ///
 /// Invariant: for any set of failing shots, `chance` times the share of the population that lies in it is on
 /// average the set's true chance at this heat. So `chance` has no bias, however few the shots are and however
@@ -13,7 +13,7 @@ namespace seamgrid::splitting {
 class Population {
  public:
   /// Draws `tries` shots, and keeps `size` copies of those that fail. The first three must outlive it.
-  Population(const FaultProcess& process, Judge& judge, Dice& dice, double heat, uint64_t tries, size_t size);
+  Population(const Mixture& mixture, Judge& judge, Dice& dice, double heat, uint64_t tries, size_t size);
 
   /// That a shot fails at this heat. 0 once no shot is left.
   double chance() const { return chance_; }
@@ -27,12 +27,13 @@ class Population {
  private:
   double reweigh_to(double heat);
   double thin_to(double heat);
-  void add_faults(const PoissonTable& count, Faults& faults);
-  void remove_faults(double share, Faults& faults);
+  // Counts and thresholds are by heated process.
+  void add_faults(std::span<const PoissonTable> counts, Faults& faults);
+  void remove_faults(std::span<const uint64_t> thresholds, Faults& faults);
   /// Makes the population of `trials_`, each as often on average as its weight says.
   void resample();
 
-  const FaultProcess& process_;
+  const Mixture& mixture_;
   Judge& judge_;
   Dice& dice_;
   double heat_;

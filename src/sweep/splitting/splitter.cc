@@ -1,7 +1,10 @@
 #include "sweep/splitting/splitter.h"
 
+#include <numeric>
+
 #include "base/error.h"
 #include "sweep/check/reference_sampler.h"
+#include "sweep/splitting/policy.h"
 #include "sweep/splitting/weak_spots.h"
 
 namespace seamgrid {
@@ -9,15 +12,6 @@ namespace seamgrid {
 using namespace splitting;
 
 namespace {
-
-void keep_those_that(bool fail, Judge& judge, std::vector<Faults>& shots, std::span<const Faults> judged) {
-  const std::span fails = judge.failures(judged);
-  std::vector<Faults> kept;
-  for (size_t i = 0; i < shots.size(); ++i) {
-    if (fails[i] == fail) kept.push_back(std::move(shots[i]));
-  }
-  shots = std::move(kept);
-}
 
 /// Gives shots that have only the faults of `own` all others too.
 void complete(std::vector<Faults>& shots, const FaultProcess& own, const FaultProcess& all, Dice& dice) {
@@ -29,40 +23,68 @@ void complete(std::vector<Faults>& shots, const FaultProcess& own, const FaultPr
   }
 }
 
-/// The chance of the failing shots that the last of `ladders` counts.
-double part_of(std::span<const Ladder> ladders, const FaultProcess& all, uint32_t size, Judge& judge,
-               Dice& dice) {
-  const Population cold = ladders.back().descend(size, judge, dice);
-  if (cold.chance() == 0) return 0;
-  std::vector<Faults> shots = cold.shots();
-  complete(shots, ladders.back().process, all, dice);
-  keep_those_that(/*fail=*/true, judge, shots, shots);
-  for (const Ladder& earlier : ladders.first(ladders.size() - 1)) {
-    std::vector<Faults> parts = shots;
-    for (Faults& part : parts) std::erase_if(part, [&](Fault fault) { return !earlier.process.has(fault); });
-    keep_those_that(/*fail=*/false, judge, shots, parts);
-  }
-  return cold.chance() * static_cast<double>(shots.size()) / static_cast<double>(cold.shots().size());
-}
-
 }  // namespace
 
 Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
                      const std::function<bool()>& gives_up)
-    : space(*source.device, source.shot_length), all(space) {
+    : space(*source.device, source.shot_length) {
   Judge judge(space, tables, source.rule, gives_up);
   Dice dice(NoiseKey("ladders"), 0);
-  std::optional<Ladder> whole = Ladder::find(all, judge, dice);
-  if (!whole || whole->heats.size() > 1) {
-    const FaultProcess fatal = fatal_faults(space, judge);
-    for (const FaultProcess& spot : {fatal, likeliest_chains(space, fatal)}) {
-      if (std::optional<Ladder> ladder = Ladder::find(spot, judge, dice))
-        ladders.push_back(std::move(*ladder));
+  const auto all = std::make_shared<const FaultProcess>(space);
+  const Mixture whole{.heated = {{all}}};
+  const std::optional<double> heat = heat_needed(whole, judge, dice);
+  if (heat == 1) {
+    parts.push_back({*all, {{Ladder::find(whole, judge, dice)}}});
+    return;
+  }
+  const FaultSizes sizes = fault_sizes(space, judge);
+  std::vector<FaultProcess> processes = weak_spots(space, sizes, heat.value_or(1));
+  std::erase_if(processes, [&](const FaultProcess& spot) { return spot.mechanisms() == all->mechanisms(); });
+  processes.push_back(*all);
+  double chance = 0;
+  for (const FaultProcess& process : processes) {
+    parts.push_back({process, find_strata(RareClasses(space, sizes, process), chance, judge, dice)});
+    chance += scouted_chance(parts.back().strata);
+  }
+  bool can_fail = false;
+  for (Part& part : parts) {
+    for (Stratum& stratum : part.strata) {
+      can_fail |= stratum.ladder.hot_chance > 0;
+      if (const double own = scouted_chance({&stratum, 1}); own > 0)
+        stratum.effort = std::clamp(std::sqrt(own / chance / Policy::kMinorShare), Policy::kLeastEffort, 1.0);
     }
   }
-  if (!whole && ladders.empty())
-    throw Error("no shots fail however much its noise is raised, so there is nothing to split");
-  ladders.push_back(whole ? std::move(*whole) : Ladder{all, {1}});
+  if (!can_fail) throw Error("no shots fail however much its noise is raised, so there is nothing to split");
+  double rounding = 0;
+  for (uint32_t round = 0; round < space.rounds(); ++round) rounding += space.of_round(round).rounding;
+  if (rounding > Policy::kMostRounding * chance) {
+    throw Error(
+        "it has errors with chances below about 1e-15, too small to be drawn as precisely as its rate needs: "
+        "leave them out, or raise them and scale their part of the result");
+  }
+}
+
+double Splitter::Plan::chance_of(size_t part, const Stratum& stratum, uint32_t size, Judge& judge,
+                                 Dice& dice) const {
+  const Population cold = stratum.ladder.descend(size * stratum.effort, judge, dice);
+  if (cold.chance() == 0) return 0;
+  std::vector<Faults> shots = cold.shots();
+  std::vector<double> weights;
+  weights.reserve(shots.size());
+  for (const Faults& shot : shots) weights.push_back(stratum.weight_of(shot));
+  const auto keep_those_that = [&](bool fail, std::span<const Faults> judged) {
+    for (size_t i = 0; const bool fails : judge.failures(judged)) weights[i++] *= fails == fail;
+  };
+  complete(shots, parts[part].process, parts.back().process, dice);
+  keep_those_that(/*fail=*/true, shots);
+  for (const Part& earlier : std::span(parts).first(part)) {
+    std::vector<Faults> pieces = shots;
+    for (Faults& piece : pieces)
+      std::erase_if(piece, [&](Fault fault) { return !earlier.process.has(fault); });
+    keep_those_that(/*fail=*/false, pieces);
+  }
+  return cold.chance() * std::accumulate(weights.begin(), weights.end(), 0.0) /
+         static_cast<double>(shots.size());
 }
 
 const Splitter::Plan& Splitter::plan(const std::function<bool()>& gives_up) const {
@@ -74,12 +96,14 @@ const Splitter::Plan& Splitter::plan(const std::function<bool()>& gives_up) cons
 
 std::optional<SplitOutcome> Splitter::run(SplitOrder order, const std::function<bool()>& gives_up) const try {
   const double start = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
-  const auto& [space, all, ladders] = plan(gives_up);
-  Judge judge(space, tables_, source_.rule, gives_up);
+  const Plan& planned = plan(gives_up);
+  Judge judge(planned.space, tables_, source_.rule, gives_up);
   Dice dice(source_.key, order.number);
   SplitOutcome outcome;
-  for (size_t i = 1; i <= ladders.size(); ++i)
-    outcome.per_shot += part_of(std::span(ladders).first(i), all, order.size, judge, dice);
+  for (size_t part = 0; part < planned.parts.size(); ++part) {
+    for (const Stratum& stratum : planned.parts[part].strata)
+      outcome.per_shot += planned.chance_of(part, stratum, order.size, judge, dice);
+  }
   outcome.decoded = judge.decoded();
   outcome.seconds = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - start;
   return outcome;

@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "sweep/ranges/range_decoder.h"
-#include "sweep/splitting/ladder.h"
 #include "sweep/splitting/split_tally.h"
+#include "sweep/splitting/strata.h"
 
 namespace seamgrid {
 
@@ -19,15 +19,22 @@ class Splitter {
   std::optional<SplitOutcome> run(SplitOrder order, const std::function<bool()>& gives_up) const;
 
  private:
+  /// Some of the faults, and the shots that those alone make fail.
+  struct Part {
+    splitting::FaultProcess process;
+    std::vector<splitting::Stratum> strata;
+  };
   /// It doesn't depend on the source's key, so runs of any seeds are alike.
   struct Plan {
     Plan(const ShotSource& source, const KernelModel& tables, const std::function<bool()>& gives_up);
+    /// The chance of the failing shots that this stratum of this part counts.
+    double chance_of(size_t part, const splitting::Stratum& stratum, uint32_t size, splitting::Judge& judge,
+                     splitting::Dice& dice) const;
 
     splitting::FaultSpace space;
-    splitting::FaultProcess all;
     /// Of the weak spots, and then of all faults. A failing shot is counted by the first whose own faults are
-    /// enough to make it fail. One of a single heat that has all faults stands alone.
-    std::vector<splitting::Ladder> ladders;
+    /// enough to make it fail.
+    std::vector<Part> parts;
   };
 
   /// The first call makes it.

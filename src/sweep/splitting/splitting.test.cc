@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <sstream>
 
 #include "base/error.h"
 #include "model/fixtures.testing.h"
@@ -24,26 +25,42 @@ std::string repetition_code(int distance, double chance, int first = 0, int obse
   return dem + fmt::format("error({}) D{}\n", chance, first + distance - 2);
 }
 
-/// By decoding every pattern of errors.
-double exact_rate(int distance, double chance, Rule rule = kDefaultRule) {
-  const ShotSource source = source_of(repetition_code(distance, chance));
+/// By decoding every pattern of errors. Each line of `dem` is one, and its detectors are below 64.
+double exact_rate(const std::string& dem, Rule rule = kDefaultRule) {
+  std::map<std::pair<uint64_t, uint64_t>, double> chances = {{{0, 0}, 1}};  // By detectors and observables.
+  std::istringstream lines(dem);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line.substr(line.find(' ')));
+    std::map<char, uint64_t> flips;
+    for (std::string word; words >> word;)
+      flips[word[0]] ^= word == "^" ? 0 : 1ULL << std::stoi(word.substr(1));
+    const double chance = std::stod(line.substr(line.find('(') + 1));
+    for (const auto& [flipped, before] : std::exchange(chances, {})) {
+      chances[flipped] += before * (1 - chance);
+      chances[{flipped.first ^ flips['D'], flipped.second ^ flips['L']}] += before * chance;
+    }
+  }
+  const ShotSource source = source_of(dem);
   const Model& model = source.device->model;
   const KernelModel tables(model);
   ShotDecoder decoder(tables, rule);
   double sum = 0;
-  for (uint32_t errors = 0; errors < 1U << distance; ++errors) {
+  for (const auto& [flipped, chance] : chances) {
     RoundLists defects;
     for (uint32_t round = 0, bit = 0; round < source.shot_length; ++round, defects.end_round()) {
       for (uint32_t i = 0; i < model.kind(round, source.shot_length).detectors; ++i) {
-        if (((errors ^ errors >> 1) >> bit++ & 1) != 0) defects.items.push_back(i);
+        if ((flipped.first >> bit++ & 1) != 0) defects.items.push_back(i);
       }
     }
     uint64_t predicted = 0;
     EXPECT_TRUE(decoder.predict(source.shot_length, defects, {&predicted, 1}));
-    const int count = std::popcount(errors);
-    if (predicted != (errors & 1)) sum += std::pow(chance, count) * std::pow(1 - chance, distance - count);
+    if (predicted != flipped.second) sum += chance;
   }
   return sum;
+}
+
+double exact_rate(int distance, double chance, Rule rule = kDefaultRule) {
+  return exact_rate(repetition_code(distance, chance), rule);
 }
 
 SplitProgress split(const SplitPoint& point, size_t threads = 2) {
@@ -75,17 +92,65 @@ TEST(Splitting, FindsWaysOfFailingThatAreScarceWhenHot) {
   }
 }
 
+TEST(Splitting, FindsRareFaultsThatFailOnlyWithOthers) {
+  const std::string code = repetition_code(11, 1e-3);
+  for (const std::string more : {
+           "error(1e-8) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7\n",
+           "error(1e-8) D0 D1 ^ D1 D2 ^ D2 D3 ^ D3 D4\n",
+           "error(1e-9) D1 D7\n",
+           "error(1e-7) D0 D1 ^ D1 D2 ^ D2 D3\nerror(1e-6) D4 D5 ^ D6 D7 ^ D8 D9\n",
+           "error(1e-10) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7 ^ D8 D9\nerror(1e-7) D0 D1 ^ D2 D3\n",
+       }) {
+    SCOPED_TRACE(more);
+    const double truth = exact_rate(code + more);
+    ASSERT_GT(truth, 10 * exact_rate(code));
+    expect_near(split({"", source_of(code + more), 0.1}).tallies[0], truth);
+  }
+}
+
+TEST(Splitting, FindsFailuresThatTakeMoreRareFaultsThanArePinned) {
+  const std::string dem = repetition_code(9, 1e-5) + "error(0.02) D0 D1\n";
+  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(dem));
+}
+
+TEST(Splitting, FindsAShortQuietCodeBesideALongNoisyOne) {
+  const std::string both = repetition_code(15, 4e-3) + repetition_code(9, 3e-4, 14, 1);
+  expect_near(split({"", source_of(both), 0.05}).tallies[0], exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
+}
+
+TEST(Splitting, RefusesTooManyKindsOfRareFault) {
+  std::string dem = "error(0.01) D0\n";
+  for (const int i : {6, 9}) {
+    dem += fmt::format("error(1e-{0}) D{0}\nerror(1e-{0}) D1 ^ D{0}\nerror(1e-{0}) D1 ^ D2 ^ D{0}\n", i);
+  }
+  EXPECT_THAT(split({"", source_of(dem + "error(0.01) D4 L0\n"), 0.1}).failures,
+              testing::ElementsAre(testing::HasSubstr("too many to split")));
+}
+
+TEST(Splitting, RefusesAChanceThatIsRoundedAwayWhereItCouldMatter) {
+  const std::string tiny = "error(1e-21) L0\n";
+  EXPECT_THAT(split({"", source_of(repetition_code(7, 1e-6) + tiny), 0.1}).failures,
+              testing::ElementsAre(testing::HasSubstr("too small to be drawn")));
+  expect_near(split({"", source_of(repetition_code(3, 1e-4) + tiny), 0.1}).tallies[0], exact_rate(3, 1e-4));
+}
+
+TEST(Splitting, RunsThatAgreeExactlyStillGiveAnInterval) {
+  SplitTally tally{.is_sized = true};
+  while (!tally.gives_estimate()) tally.add({1e-9});
+  EXPECT_LT(split_rate(tally, 1, 1).per_shot.low, 0.995e-9);
+}
+
 TEST(Splitting, EvenTwoShotsHaveNoBiasWhereFaultsOftenMendThem) {
   using namespace splitting;
   const ShotSource source = source_of(repetition_code(5, 0.1));
   const KernelModel tables(source.device->model);
   const FaultSpace space(*source.device, source.shot_length);
-  const FaultProcess process(space);
+  const Mixture mixture{.heated = {{std::make_shared<const FaultProcess>(space)}}};
   Judge judge(space, tables, source.rule, [] { return false; });
   Dice dice(source.key, 0);
   SplitTally tally{.is_sized = true};
   while (tally.runs < 50000) {
-    Population population(process, judge, dice, 6, 4, 2);
+    Population population(mixture, judge, dice, 6, 4, 2);
     for (const double heat : {4.0, 2.0, 1.0}) {
       population.stir(0.5);
       population.cool_to(heat);

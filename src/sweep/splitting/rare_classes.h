@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sweep/splitting/fault_sizes.h"
+#include "sweep/splitting/mixture.h"
+
+namespace seamgrid::splitting {
+
+/// A process, cut into the faults that hot shots often have and those that they can't be trusted to.
+struct RareClasses {
+  RareClasses(const FaultSpace& space, const FaultSizes& sizes, const FaultProcess& process);
+
+  Mixture::Process common;
+  std::vector<Mixture::Process> rare;  ///< The mechanisms of each have one size, and similar rates above 0.
+};
+
+}  // namespace seamgrid::splitting
