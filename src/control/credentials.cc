@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <asio/ssl.hpp>
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -14,6 +15,7 @@
 #include "base/hash.h"
 #include "base/printable.h"
 #include "control/certificate_facts.h"
+#include "control/refusals_version.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -31,6 +33,8 @@ Path readable(Path path) {
   }
   return path;
 }
+
+std::atomic<uint64_t> changes_of_refusals = 0;
 
 Guarded<std::vector<std::string>>& refused_serials() {
   static auto& serials = *new Guarded<std::vector<std::string>>;  // Threads may use it at exit.
@@ -107,7 +111,13 @@ TlsContext node_tls(const ClusterFile& cluster, NodeId id) {
 }
 TlsContext client_tls(const ClusterFile& cluster) { return make_context(client_identity(cluster)); }
 
-void refuse_certificates(std::vector<std::string> serials) { refused_serials().set(std::move(serials)); }
+void refuse_certificates(std::vector<std::string> serials) {
+  if (serials == refused_serials().get()) return;
+  refused_serials().set(std::move(serials));
+  changes_of_refusals++;
+}
+
+uint64_t refusals_version() { return changes_of_refusals; }
 
 std::string node_common_name(NodeId id) { return fmt::format("node:{}", id); }
 bool is_a_nodes(std::string_view common_name) { return common_name.starts_with("node:"); }

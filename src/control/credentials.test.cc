@@ -2,9 +2,11 @@
 
 #include <asio/ssl.hpp>
 
+#include "control/certificate_facts.h"
 #include "control/certificates.h"
 #include "control/etcd/gateway.h"
 #include "control/http_server.h"
+#include "control/surveyor.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -79,6 +81,35 @@ TEST_F(Credentials, AUserCannotPassAsANode) {
   const User sly{.name = "node:0", .key_id = "key"};
   const Catalog catalog{.members = ada_.members(), .users = {{sly.name, sly}}};
   EXPECT_EQ(identify_caller(catalog, user_common_name(sly)).role, Caller::Role::kUser);
+}
+
+TEST_F(Credentials, SurveysShareAHandshakeUntilACertificateIsRefused) {
+  const Member& node = cluster_.file.node(0);
+  const TlsContext tls = node_tls(cluster_.file, 0);
+  const HttpServer server({node.host, node.control_port},
+                          {.tls = tls,
+                           .most_connections = 1,
+                           .knows = [](const std::string&) { return true; },
+                           .longest_body = [](const std::string&) { return 1000; }},
+                          [](const HttpRequest&) {
+                            return HttpReply{200, std::string(text_of(pack(EtcdReport{})))};
+                          });
+  const TlsIdentity caller = node_identity(cluster_.file, 1);
+  const ControlClient client(cluster_.file, caller);
+  Surveyor surveyor(client, 30s);
+  const auto answers = [&] { return surveyor.survey({{0, node}}).contains(0); };
+  for (int survey = 0; survey < 5; survey++) EXPECT_TRUE(answers());
+  EXPECT_EQ(SSL_CTX_sess_accept(tls->native_handle()), 1);
+
+  ControlClient::Link other(client, node);  // Each takes the other's place.
+  other.ask<EtcdReport>(EtcdReportRequest{}, 5s);
+  EXPECT_TRUE(answers());
+  other.ask<EtcdReport>(EtcdReportRequest{}, 5s);
+  refuse_certificates({read_certificate(caller.certificate_and_key).serial()});
+  EXPECT_THROW(other.ask<EtcdReport>(EtcdReportRequest{}, 30s), Unavailable);
+  EXPECT_FALSE(answers());
+  refuse_certificates({});
+  EXPECT_TRUE(answers());
 }
 
 TEST_F(Credentials, AUserTouchesOnlyTheirOwnUntilRevoked) {

@@ -9,6 +9,7 @@
 #include <list>
 #include <thread>
 
+#include "control/refusals_version.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -19,14 +20,14 @@ using namespace std::chrono_literals;
 
 /// For all of a stranger's visit. For a known caller it starts again whenever bytes pass.
 constexpr Duration kPatience = 30s;
-/// Between requests. Only a node's generator and the jobs' lead keep their connections.
-constexpr Duration kLongestIdling = 2s;
+/// Between requests, unless another caller needs the place. Only a node's `Surveyor` keeps its connections.
+constexpr Duration kLongestIdling = 10s;
 /// For the replies that are under way when the server stops.
 constexpr Duration kLastChance = 1s;
 constexpr size_t kChunkBytes = size_t{64} << 10;
 
 struct Visit {
-  enum class Stage : uint8_t { kAsking, kWaiting, kHearing, kEnded };
+  enum class Stage : uint8_t { kAsking, kWaiting, kHearing, kIdling, kEnded };
 
   explicit Visit(tcp::socket accepted) : socket(std::move(accepted)), deadline(socket.get_executor()) {}
 
@@ -39,6 +40,7 @@ struct Visit {
   std::optional<asio::ssl::stream<tcp::socket&>> tls;
   asio::steady_timer deadline;
   const Time since = Clock::now();
+  const uint64_t refusals = refusals_version();
   Stage stage = Stage::kAsking;
   std::string peer_name;
   bool is_known = false;
@@ -79,7 +81,8 @@ class HttpServer::State {
       listener_.close();
       rest_.cancel();
       for (const VisitPtr& visit : std::list(visits_))
-        visit->stage == Stage::kAsking ? end(visit) : allow(visit, kLastChance);
+        visit->stage == Stage::kAsking || visit->stage == Stage::kIdling ? end(visit)
+                                                                         : allow(visit, kLastChance);
     });
     thread_.join();
   }
@@ -122,6 +125,7 @@ class HttpServer::State {
   bool make_room() {
     if (visits_.size() < options_.most_connections) return true;
     const auto slow = std::ranges::find_if(visits_, [&](const VisitPtr& visit) {
+      if (visit->stage == Stage::kIdling) return true;
       return !visit->is_known && visit->stage == Stage::kAsking &&
              Clock::now() >= visit->since + options_.strangers_grace;
     });
@@ -158,6 +162,10 @@ class HttpServer::State {
   }
 
   void read_body(const VisitPtr& visit, size_t head_bytes) {
+    if (visit->stage == Stage::kIdling) {
+      if (visit->refusals != refusals_version()) return end(visit);
+      visit->stage = Stage::kAsking;
+    }
     const HttpHead head(visit->text.substr(0, head_bytes));
     visit->text.erase(0, head_bytes);
     visit->stays_open = false;
@@ -213,7 +221,7 @@ class HttpServer::State {
             if (failure || !visit->stays_open || !listener_.is_open() || visit->stage == Stage::kEnded)
               return end(visit);
             std::string().swap(visit->text);
-            visit->stage = Stage::kAsking;
+            visit->stage = Stage::kIdling;
             allow(visit, kLongestIdling);
             read_head(visit);
           });

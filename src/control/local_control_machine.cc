@@ -83,7 +83,7 @@ std::unique_ptr<EtcdServer> LocalControlMachine::make_etcd_server(const Admits& 
 std::unique_ptr<Etcd> LocalControlMachine::make_etcd_client() { return std::make_unique<EtcdGateway>(tls_); }
 
 std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, Member>& nodes) {
-  return peers_.survey(nodes);
+  return surveyor_.survey(nodes);
 }
 
 std::string LocalControlMachine::certificate() const {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/control_client.h"
 #include "control/control_machine.h"
 #include "control/local_access.h"
+#include "control/surveyor.h"
 #include "control/write_meter.h"
 #include "system/os_threads.h"
 
@@ -44,6 +44,7 @@ class LocalControlMachine final : public ControlMachine {
   const int64_t certificate_expiry_ = tls_.enabled() ? tls_.expiry() : 0;
   DataDirectory directory_;
   const ControlClient peers_;
+  Surveyor surveyor_{peers_};
   const MakeJobs make_jobs_;
   JobService* jobs_ = nullptr;
   WriteMeter writes_{threads_};

@@ -12,6 +12,7 @@
 #include "net/due_writes.h"
 #include "net/frame_queue.h"
 #include "net/frames_ahead.h"
+#include "net/handshakes.h"
 #include "net/lookup.h"
 #include "net/movable_connection.h"
 #include "net/peer_name.h"
@@ -26,6 +27,7 @@ using namespace std::chrono_literals;
 constexpr auto kGreetingTimeout = 30s;
 /// Enough to share a system call, and little enough to encrypt without keeping other connections waiting.
 constexpr size_t kBytesPerTurn = size_t{256} << 10;
+constexpr size_t kHandshakeBytes = size_t{4} << 10;
 constexpr int kProbeSeconds = 10;  // An idle peer that misses three probes is gone.
 
 /// TCP's third retry comes after 1.4 s and its fourth after 3 s. A new connection gets through sooner.
@@ -86,7 +88,6 @@ class TcpConnection final : public Connection,
     if (tls) {
       tls_ = std::make_unique<TlsSession>(*tls->native_handle(),
                                           remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
-      encrypted_.resize(kBytesPerTurn);
     }
     queued_.push_greeting();
   }
@@ -202,10 +203,58 @@ class TcpConnection final : public Connection,
   void begin() {
     socket_.non_blocking(true);
     tune(socket_.native_handle(), remote_.has_value());
-    if (!tls_ && !remote_) peer_name_ = local_peer_name(socket_.native_handle());
-    if (tls_) guarded([&] { decrypt({}); });  // A caller speaks first.
+    if (tls_) return remote_ ? shake_hands(0) : read_handshake();  // A caller speaks first.
+    if (!remote_) peer_name_ = local_peer_name(socket_.native_handle());
     read();
     write();
+  }
+
+  // Until the handshake has ended, only these steps touch `tls_` and `encrypted_`, and each starts the next.
+
+  void read_handshake() {
+    encrypted_.resize(kHandshakeBytes);
+    socket_.async_read_some(asio::buffer(encrypted_), then([this](size_t count) { shake_hands(count); }));
+  }
+
+  void shake_hands(size_t count) {
+    received_ += count;
+    tls_->receive(ByteView(encrypted_).first(count));
+    const auto failure = std::make_shared<std::string>();
+    const auto step = [this, failure] {
+      try {
+        tls_->shake_hands();
+      } catch (const Error& error) {
+        *failure = error.what();
+      }
+    };
+    guarded([&] {
+      run_handshake_step(due_.get_io_context(), step, [self = shared_from_this(), failure] {
+        if (!self->closed_) self->write_handshake(*failure);
+      });
+    });
+  }
+
+  void write_handshake(const std::string& failure) {
+    if (!failure.empty()) return send_alert(), fail(failure);
+    const ByteView output = tls_->take_output();
+    asio::async_write(socket_, asio::buffer(output.data(), output.size()),
+                      then([this](size_t) { tls_->established() ? end_handshake() : read_handshake(); }));
+  }
+
+  void end_handshake() {
+    guarded([&] {
+      peer_name_ = verified_peer_name(tls_->handle());
+      decrypt();  // What came with the handshake's last bytes.
+    });
+    encrypted_.resize(kBytesPerTurn);
+    read();
+    write();
+  }
+
+  /// If there is one, it tells the peer why the connection ends.
+  void send_alert() {
+    const ByteView alert = tls_->take_output();
+    ::send(socket_.native_handle(), alert.data(), alert.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 
   /// An `Error` from `step` closes the connection.
@@ -214,10 +263,7 @@ class TcpConnection final : public Connection,
     try {
       step();
     } catch (const Error& error) {
-      if (tls_ && !writer_busy_) {  // There may be an alert, which tells the peer why.
-        const ByteView alert = tls_->take_output();
-        ::send(socket_.native_handle(), alert.data(), alert.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-      }
+      if (tls_ && !writer_busy_) send_alert();
       fail(error.what());
     }
   }
@@ -232,21 +278,18 @@ class TcpConnection final : public Connection,
 
   void on_read(size_t count) {
     received_ += count;
-    guarded([&] { tls_ ? decrypt(ByteView(encrypted_).first(count)) : deliver(count); });
+    if (tls_) tls_->receive(ByteView(encrypted_).first(count));
+    guarded([&] { tls_ ? decrypt() : deliver(count); });
     if (!closed_ && (!reads_on_ || reads_on_())) read();
   }
 
-  void decrypt(ByteView received) {
-    const bool shaking_hands = !tls_->established();
-    tls_->receive(received);
+  void decrypt() {
     for (bool more = true; more && !closed_;) {
       const std::span<uint8_t> space = reader_.space();
       const size_t count = tls_->decrypt(space);
-      if (shaking_hands && tls_->established()) peer_name_ = verified_peer_name(tls_->handle());
       deliver(count);
       more = count == space.size();
     }
-    if (shaking_hands) write_soon();
   }
 
   void deliver(size_t count) {
@@ -264,7 +307,7 @@ class TcpConnection final : public Connection,
 
   void write() {
     if (closed_) return;
-    const size_t size = tls_ && !tls_->established() ? 0 : std::min(queued_.size(), kBytesPerTurn);
+    const size_t size = std::min(queued_.size(), kBytesPerTurn);
     queued_.peek(size, views_);
     if (tls_) {
       guarded([&] { tls_->encrypt(views_); });
@@ -298,8 +341,7 @@ class TcpConnection final : public Connection,
       action();
     }
     writer_busy_ = false;
-    if (tls_ ? tls_->has_output() || (tls_->established() && queued_.size() != 0) : queued_.size() != 0)
-      write_soon();
+    if (queued_.size() != 0 || (tls_ && tls_->has_output())) write_soon();
   }
 
   void fail(const std::string& reason) {

@@ -50,6 +50,12 @@ TlsSession::~TlsSession() {
   ssl_.reset();
 }
 
+void TlsSession::shake_hands() {
+  const ForkGuard guard;
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) check_lacks_input(result);
+}
+
 size_t TlsSession::decrypt(std::span<uint8_t> plain) {
   const ForkGuard guard;
   ERR_clear_error();

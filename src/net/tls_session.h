@@ -22,9 +22,11 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
-  /// The bytes must stay until `decrypt` has left some of `plain` unfilled.
+  /// The bytes must stay until the handshake lacks more, or `decrypt` has left some of `plain` unfilled.
   void receive(ByteView encrypted) { input_ = encrypted; }
-  /// Carries on the handshake, and returns how much of `plain` it filled. Throws `Error`.
+  /// Carries on the handshake, as far as it can. Throws `Error`.
+  void shake_hands();
+  /// Only once it is established. Returns how much of `plain` it filled. Throws `Error`.
   size_t decrypt(std::span<uint8_t> plain);
   /// Only once it is established. Throws `Error`.
   void encrypt(std::span<const ByteView> parts);

@@ -1,0 +1,31 @@
+# Storms of handshakes
+
+## The problem
+
+25 nodes with TLS on four cores lost etcd's quorum as a job started, for want of CPU. Pausing every etcd of such a cluster, when idle, shows why the loss feeds itself.
+A node without a quorum surveys the others several times a second. Each question read the credentials, made a TLS context and shook hands: about 6 ms of CPU for both ends.
+The floor is a write and a read on each end, and one handshake for each pair of nodes.
+
+**Wrong guess: the links' redials.** A link gives a handshake up only after 3 s without a byte. A redial to a dead port did clear a buffer of 256 KiB, and now doesn't.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Survey less often | It would slow every recovery, and the membership's timeouts count on fresh answers. |
+| Resume TLS sessions | A resumed session shows no certificate, so it would pass a revoked machine. |
+| **Keep the surveys' connections** | Kept. Both ends drop them when the list of refused certificates changes, and an idle one gives way to any new caller. |
+
+`bench/lost_quorum.py --nodes 25 --replicas 5 --racks 5 --tls --seconds 30`, on four Xeon cores, one run each:
+
+| | Nodes' cores: at rest, first half, second half | Connections a second | All serve again after |
+|---|---|---|---|
+| Before | 0.36, 1.39, 1.83 | 6, 188, 250 | 9.5 s |
+| Kept connections | 0.34, 0.85, 1.24 | 9, 32, 27 | 1.9 s |
+
+The cores are those of threads that were still running, so they leave out the askers, in both rows. A question still takes a thread.
+
+## Off the loop
+
+A handshake of a link for rounds ran on the loop, at both ends. A machine that returns to a cluster of 80 takes 80 of them at once, and each survivor ten or more from a rack.
+Each loop now has a thread for them, from its first handshake on. That change wasn't timed by itself.
