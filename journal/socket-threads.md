@@ -39,6 +39,11 @@ The first row still has the slow copy, 6% of it. On five machines the loop fell 
 - **One frame a turn.** The docs said so, but a turn's first append started a frame alone. All others waited for that sync, a turn, their own sync and another turn.
 - **Interludes.** A loop on a clock slept through the end of a sync. It now wakes, sends the acknowledgements and any corrections that are ready, and reads nothing, since new appends would start another frame and the clock would be gone.
 
+## Under faults
+
+The fault runner's nodes are too small for either thread. 13 units and 100 streams of `low_latency` didn't give all five a socket thread in 120 s on four cores, and the recorded streams are too light ever to move.
+So its `--all_threads` gives the pool its thread and moves every connection. Eight faults passed so, with seed 3102, among them three and five full disks that were freed with no restart.
+
 ## What lost, or wasn't built
 
 - **Pinning each unit to a core** cut the units' wait for a core from 0.36 to 0.28, with the same median lag, in one pair of runs. A pinned unit can't leave a core that another program takes.

@@ -79,6 +79,7 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--shared", options.access.shared,
                "Trust anyone who can connect: with the names on the status page, and with the whole cluster "
                "if it has no credentials");
+  app.add_flag("--all_threads", machine.uses_all_threads)->group("");
   app.footer("Example:\n  seamgrid node --cluster cluster.toml --id 2 --dir /var/lib/seamgrid");
   return [arguments] { return serve(*arguments); };
 }

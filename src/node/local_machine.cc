@@ -18,10 +18,13 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
       control_(loop, node.cluster, node.id, options_.data_dir, node.access, options_.make_jobs),
       socket_threads_(loop,
                       std::max<size_t>((options_.pool.units + 1) / SocketThreads::Policy::kCoresForThread, 1),
-                      options_.on_socket_thread) {}
+                      options_.on_socket_thread) {
+  if (options_.uses_all_threads) socket_threads_.busy_bytes = 0;
+}
 
 SocketThreads* LocalMachine::threads_for_sockets() {
   using Policy = SocketThreads::Policy;
+  if (options_.uses_all_threads) return &socket_threads_;
   const auto [since, cpu_before] = std::exchange(loop_cpu_, {loop_.now(), loop_.cpu_time()});
   const bool is_busy = loop_.cpu_time() - cpu_before > Policy::kBusyLoop * (loop_.now() - since);
   return is_busy && options_.pool.units + 1 >= Policy::kLeastCores ? &socket_threads_ : nullptr;
@@ -57,7 +60,8 @@ std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
 }
 
 std::unique_ptr<Decoders> LocalMachine::start_pool() {
-  if (options_.pool.units < PoolThread::kLeastUnits) return make_pool_on(loop_, options_.pool);
+  if (options_.pool.units < PoolThread::kLeastUnits && !options_.uses_all_threads)
+    return make_pool_on(loop_, options_.pool);
   auto pool = std::make_unique<PoolThread>(loop_, options_.pool);
   pool_thread_ = pool.get();
   return pool;

@@ -222,7 +222,7 @@ void Session::tick(Time now, SocketThreads* threads) {
   const uint64_t received = closed() ? received_bytes_ : channel_.connection()->received_bytes();
   if (busy_ticks_ < SocketThreads::Policy::kBusyTicks) {
     const bool is_busy =
-        threads && caller_ && !loan_ && received - received_bytes_ >= SocketThreads::Policy::kBusyBytes;
+        threads && caller_ && !loan_ && !closed() && received - received_bytes_ >= threads->busy_bytes;
     busy_ticks_ = is_busy ? busy_ticks_ + 1 : 0;
     if (is_busy && busy_ticks_ == SocketThreads::Policy::kBusyTicks) move_to(*threads);
   }

@@ -38,6 +38,9 @@ class SocketThreads {
   /// Its connections must be dropped before it is.
   virtual ~SocketThreads() = default;
 
+  /// `Policy::kBusyBytes`, or 0 if every connection is to move.
+  uint64_t busy_bytes = Policy::kBusyBytes;
+
   /// Returns the loop's end of a connection that has left it. That is already started.
   virtual std::shared_ptr<Connection> adopt(MovableConnection::Reopen reopen, std::string peer_name,
                                             Handlers handlers) = 0;

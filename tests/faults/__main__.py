@@ -27,6 +27,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--times", type=int, default=1, help="go through the faults so often")
     run.add_argument("--hold_s", type=float, default=3, help="how long each fault lasts at least")
     run.add_argument("--replicas", type=int)
+    run.add_argument("--all_threads", action="store_true", help="give nodes threads for sockets and the pool")
     watching = verbs.add_parser("watch", help="record traffic on a cluster that you harm yourself")
     watching.add_argument("--cluster", type=Path, required=True)
     watching.add_argument("--seconds", type=float, default=300)
@@ -60,7 +61,9 @@ def _record(args: argparse.Namespace) -> Path:
     isolate()
     args.out.mkdir(parents=True)
     hosts = Namespaces(args.out.resolve())
-    return run_faults(hosts, faults, hold_s=args.hold_s, replicas=args.replicas, **load)
+    return run_faults(
+        hosts, faults, hold_s=args.hold_s, replicas=args.replicas, all_threads=args.all_threads, **load
+    )
 
 
 def main() -> None:

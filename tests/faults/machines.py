@@ -37,12 +37,20 @@ def pause(pids: list[int]) -> None:
 
 class Machines(Cluster):
     def __init__(
-        self, directory: Path, hosts: Loopback, *, replicas: int | None, size: int = SIZE, units: int = 2
+        self,
+        directory: Path,
+        hosts: Loopback,
+        *,
+        replicas: int | None,
+        size: int = SIZE,
+        units: int = 2,
+        all_threads: bool = False,
     ) -> None:
         super().__init__(directory)
         self.hosts = hosts
         self.members = list(range(size))
         self._units = units
+        self._all_threads = all_threads
         self._processes: dict[int, subprocess.Popen[bytes]] = {}  # Those that should be running.
         nodes = ", ".join(f'{{ id = {node}, address = "{hosts.add(node)}" }}' for node in self.members)
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
@@ -66,6 +74,7 @@ class Machines(Cluster):
                 self.data(node),
                 "--units",
                 self._units,
+                *["--all_threads"] * self._all_threads,
             ]
             command = [str(word) for word in (*self.hosts.launcher(node), PROGRAM, "node", *flags)]
             with (self.directory / f"node{node}.log").open("ab") as log:
@@ -106,6 +115,18 @@ class Machines(Cluster):
                     words = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
                     found += [pid] * any(word.startswith(command) for word in words)
         return found
+
+    def expect_all_threads(self) -> None:
+        def has_them(node: int) -> bool:
+            names = set()
+            for file in Path(f"/proc/{self._processes[node].pid}/task").glob("*/comm"):
+                with contextlib.suppress(OSError):
+                    names.add(file.read_text().strip())
+            return {"seamgrid-pool", "seamgrid-socket"} <= names
+
+        expect(
+            "every node to have threads for sockets and its pool", lambda: all(map(has_them, self.members))
+        )
 
     def expect_whole(self) -> None:
         def is_whole() -> bool:

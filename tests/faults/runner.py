@@ -58,9 +58,10 @@ def run_faults(
     scale: float,
     replicas: int | None = None,
     job_timeout_s: float = TIMEOUT_S,
+    all_threads: bool = False,
 ) -> Path:
     """Inflicts each fault in turn on one cluster. Returns the record's folder."""
-    machines = Machines(hosts.directory, hosts, replicas=replicas)
+    machines = Machines(hosts.directory, hosts, replicas=replicas, all_threads=all_threads)
     traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s)
     try:
         machines.start(machines.members)
@@ -68,6 +69,8 @@ def run_faults(
         with _flowing(traffic, workload, scale):
             for index, fault in enumerate(faults):
                 rng = random.Random(f"{seed} {fault.name} {faults[:index].count(fault)}")
+                if all_threads:
+                    machines.expect_all_threads()
                 _suffer(machines, traffic, fault, rng, hold_s)
     finally:
         (hosts.directory / "status.json").write_text(machines.run("status", "--json", check=False).stdout)

@@ -151,6 +151,13 @@ def only_full_disks_are_left(scene: Scene) -> Steps:
     yield
 
 
+def full_disks_are_freed(scene: Scene) -> Steps:
+    """The same nodes and clients must carry on, with no restart."""
+    for _ in disk_full(scene):
+        time.sleep(3)
+    yield
+
+
 def disk_stuck(scene: Scene) -> Steps:
     """The victims run, but none of their writes ends."""
     with contextlib.ExitStack() as thaws:
@@ -338,6 +345,7 @@ def _all_faults() -> dict[str, Fault]:
         ("flap-all", all_flapping, (0,)),
         ("full-disk", disk_full, minority),
         ("full-disk", only_full_disks_are_left, (3,)),
+        ("full-disk-and-freed", full_disks_are_freed, (3, SIZE)),
         ("stuck-disk", disk_stuck, (3,)),
         ("rolling-restart", rolling_restart, (0,)),
         ("restart-clients", clients_restarted, (0, 1, 2)),
