@@ -4,10 +4,11 @@
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
-#include <ctime>
 #include <thread>
 
 #include "base/random.h"
+#include "base/stall_log.h"
+#include "base/thread_cpu_time.h"
 #include "base/thread_rank.h"
 #include "net/due_writes.h"
 #include "net/waker.h"
@@ -38,12 +39,6 @@ class KeptTime {
   static inline thread_local constinit bool is_kept_ = false;
   static inline thread_local constinit Time time_{};
 };
-
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 void run_task(const Loop::Task& task) {
   KeptTime::forget();
@@ -92,7 +87,9 @@ struct AsioLoop::Inbox {
     wake();
   }
   void wake() {
-    if (asleep && asleep.exchange(false)) waker.wake();
+    if (!asleep || !asleep.exchange(false)) return;
+    woken_at.store(Clock::now(), std::memory_order_relaxed);
+    waker.wake();
   }
 
   Mailbox<Task> tasks;
@@ -101,6 +98,7 @@ struct AsioLoop::Inbox {
   /// The loop sets it before its last look at the tasks, and a sender reads it after pushing. So one sees the
   /// other.
   std::atomic<bool> asleep = false;
+  std::atomic<Time> woken_at = Time::max();  ///< For the `StallLog`.
   Waker waker;
 };
 
@@ -168,28 +166,37 @@ void AsioLoop::run() {
   set_thread_rank(ThreadRank::kAnswers);
   const KeptTime kept_time;
   cpu_time_ = thread_cpu_time();
+  StallLog stalls;
+  Time due = Time::max();
   for (stopped_ = false; !stopped_;) {
     const Time start = Clock::now();
-    turn();
+    stalls.begin(std::exchange(due, Time::max()));
+    turn(stalls);
+    stalls.end("a turn");
     const Duration before = std::exchange(cpu_time_, thread_cpu_time());
     longest_turn_ = std::max(longest_turn_, cpu_time_ - before);
     if (!reactor_->is_drained) continue;
     if (least_period_ != Duration()) {
-      rest_until(start + least_period_);
+      if (stalls.is_on()) due = std::max(start + least_period_, Clock::now());
+      rest_until(start + least_period_, stalls);
     } else if (!stopped_) {
       sleep();
+      if (stalls.is_on()) due = inbox_->woken_at.exchange(Time::max());
     }
   }
 }
 
-void AsioLoop::rest_until(Time end) {
+void AsioLoop::rest_until(Time end, StallLog& stalls) {
   const std::chrono::nanoseconds since = end.time_since_epoch();
   const timespec deadline{since / std::chrono::seconds(1), (since % std::chrono::seconds(1)).count()};
   while (reactor_->is_drained && Clock::now() < end &&
          sem_clockwait(&inbox_->hurry, CLOCK_MONOTONIC, &deadline) == 0) {
+    stalls.begin(Time::max());
     if (inbox_->hurried_tasks.pop_all(run_task) == 0) continue;
     if (interlude_task_) run_task(interlude_task_);
-    finish_turn();
+    stalls.step("tasks");
+    finish_turn(stalls);
+    stalls.end("an interlude");
   }
 }
 
@@ -204,22 +211,27 @@ void AsioLoop::sleep() {
   inbox_->asleep = false;
 }
 
-void AsioLoop::turn() {
+void AsioLoop::turn(StallLog& stalls) {
   reactor_->poll();  // First, so that no timeout overlooks an answer that has come.
+  stalls.step("sockets");
   inbox_->tasks.pop_all(run_task);
   while (sem_trywait(&inbox_->hurry) == 0) {
   }
   inbox_->hurried_tasks.pop_all(run_task);
+  stalls.step("tasks");
   for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now;)
     timers_.begin()->second->fire();
-  finish_turn();
+  stalls.step("timers");
+  finish_turn(stalls);
 }
 
-void AsioLoop::finish_turn() {
+void AsioLoop::finish_turn(StallLog& stalls) {
   while (!deferred_.empty()) {
     for (const Task& task : std::exchange(deferred_, {})) run_task(task);
   }
+  stalls.step("deferred");
   if (write_what_is_due(reactor_->io) || !deferred_.empty()) reactor_->is_drained = false;
+  stalls.step("sending");
 }
 
 }  // namespace seamgrid

@@ -10,6 +10,8 @@
 
 namespace seamgrid {
 
+class StallLog;
+
 /// The real `Loop`, on Asio. Only its own thread touches the `io_context`, so it never sleeps on a lock.
 class AsioLoop final : public Loop {
  public:
@@ -48,10 +50,10 @@ class AsioLoop final : public Loop {
   class ListedTimer;
   using Timers = std::multimap<Time, ListedTimer*>;
 
-  void turn();
-  void finish_turn();
+  void turn(StallLog& stalls);
+  void finish_turn(StallLog& stalls);
   /// With interludes, unless one leaves more to write.
-  void rest_until(Time end);
+  void rest_until(Time end, StallLog& stalls);
   /// Until there is anything to do.
   void sleep();
 

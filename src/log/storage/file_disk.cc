@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <cstring>
+#include <optional>
 #include <thread>
 
 #include "base/clock.h"
@@ -30,9 +31,10 @@ class FileDisk final : public Disk {
  public:
   FileDisk(Path directory, Post post, bool has_copies)
       : post_(std::move(post)), has_copies_(has_copies), files_(std::move(directory), *closing_) {
-    asio::post(writer_, [] {
+    asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
       set_thread_rank(ThreadRank::kAnswers);
+      stalls_.emplace();
     });
   }
 
@@ -66,10 +68,11 @@ class FileDisk final : public Disk {
   void set_aside() override { files_.set_aside(); }
 
   void write(const Location& location, Fill fill, std::function<void(std::string)> done) override {
-    asio::post(writer_, [this, location, fill = std::move(fill), done = std::move(done)] {
+    asio::post(writer_, [this, location, fill = std::move(fill), done = std::move(done), due = Clock::now()] {
+      stalls_->begin(due);
       std::string failure;
       try {
-        files_.write(location, fill);
+        files_.write(location, fill, *stalls_);
         if (const Time now = Clock::now(); now >= next_directory_check_) {
           files_.put_back_removed();
           next_directory_check_ = now + kDirectoryCheckInterval;
@@ -78,6 +81,8 @@ class FileDisk final : public Disk {
         failure = error.what();
       }
       finish([done, failure] { done(failure); });
+      stalls_->step("finishing");
+      stalls_->end("a frame");
     });
   }
 
@@ -165,6 +170,7 @@ class FileDisk final : public Disk {
   std::atomic<int> last_read_error_ = 0;
   // Only for the writer's thread.
   Time next_directory_check_;
+  std::optional<StallLog> stalls_;
 
   asio::thread_pool writer_{1};
   asio::thread_pool readers_{kReaderThreads};

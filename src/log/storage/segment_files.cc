@@ -273,7 +273,7 @@ void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset,
         persist(path, [&] { return pwrite(file.get(), &staging_->bytes[done], size - done, offset + done); });
 }
 
-void SegmentFiles::write(const Location& location, const Fill& fill) {
+void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& stalls) {
   const Path path = path_of(location.segment);
   if (location.offset == 0 || lacks_reserve_) fill_reserve();
   if (location.offset == 0) {
@@ -286,20 +286,25 @@ void SegmentFiles::write(const Location& location, const Fill& fill) {
       open_for_reading(location.segment);
       sync_names(directory_);
     });
+    stalls.step("a new segment");
   }
   if (size_t{location.offset} + location.size > reserved_) {
     reserved_ = kReserveAhead + location.offset + location.size;
     fallocate(current_.get(), 0, location.offset, static_cast<off_t>(reserved_ - location.offset));
+    stalls.step("allocating");
   }
   if (location.size <= kStagingBytes) {
     fill(std::span(staging_->bytes).first(location.size));
+    stalls.step("laying out");
     write_staged(current_, path, location.offset, location.size);
   } else {
     Bytes bytes(location.size);
     fill(bytes);
     write_at(current_, path, location.offset, bytes);
   }
+  stalls.step("writing");
   sync_data(current_, path);
+  stalls.step("syncing");
   if (status_of(current_, path).st_nlink == 0) put_back_removed();
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/stall_log.h"
 #include "log/disk.h"
 
 namespace seamgrid::roundlog {
@@ -35,7 +36,7 @@ class SegmentFiles {
   // One thread at a time.
 
   /// Writes and syncs. Offset 0 starts the segment that later writes go to.
-  void write(const Location& location, const Fill& fill);
+  void write(const Location& location, const Fill& fill, StallLog& stalls);
   /// Writes again each segment whose file is no longer in the directory.
   void put_back_removed();
 
