@@ -2,7 +2,8 @@
 
 `Decoder` decodes in this process, with PyMatching's methods, and `Matching` is another name for it. `Cluster`
 streams rounds through a running cluster. `seamgrid.sinter` has decoders for sinter, and `seamgrid.circuits`
-builds modular circuits. `collect`, `estimate` and `Cluster.submit` run sweeps.
+builds modular circuits. `collect`, `estimate` and `Cluster.submit` run sweeps. `Device` takes raw
+measurements as they come.
 """
 
 from importlib import import_module
@@ -10,9 +11,11 @@ from typing import TYPE_CHECKING
 
 _NAMES_BY_MODULE = {
     "_core": ("RULE_VERSION", "Error", "ShotSealed", "__version__"),
+    "_device_stream": ("DevicePosition", "Update"),
     "cluster": ("Cluster",),
     "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
+    "device": ("Device",),
     "model": ("ENDLESS", "Model", "Position"),
     "producer": ("BacklogFull", "Producer"),
     "sweeps": ("Estimate", "Job", "collect", "estimate"),
@@ -23,6 +26,8 @@ if TYPE_CHECKING:
     from seamgrid._core import Error as Error
     from seamgrid._core import ShotSealed as ShotSealed
     from seamgrid._core import __version__ as __version__
+    from seamgrid._device_stream import DevicePosition as DevicePosition
+    from seamgrid._device_stream import Update as Update
     from seamgrid.cluster import Cluster as Cluster
     from seamgrid.consumer import Consumer as Consumer
     from seamgrid.consumer import Correction as Correction
@@ -30,6 +35,7 @@ if TYPE_CHECKING:
     from seamgrid.consumer import Predictions as Predictions
     from seamgrid.decoder import Decoder as Decoder
     from seamgrid.decoder import Matching as Matching
+    from seamgrid.device import Device as Device
     from seamgrid.model import ENDLESS as ENDLESS
     from seamgrid.model import Model as Model
     from seamgrid.model import Position as Position

@@ -11,6 +11,7 @@ from seamgrid import _core
 from seamgrid._core import Error
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid.consumer import Consumer
+from seamgrid.device import Device, _Destination
 from seamgrid.model import ENDLESS, Model
 from seamgrid.producer import Producer, WhenFull
 
@@ -103,6 +104,29 @@ class Cluster(SavedOnLeaving):
         """
         save_at_exit()
         return Consumer(_core.Consumer(self._handle, _core.StreamName(user, name), gaps))
+
+    def open_device(
+        self,
+        name: str,
+        circuit: stim.Circuit,
+        *,
+        dem: stim.DetectorErrorModel | Model | None = None,
+        rule: str | None = None,
+        rounds_per_shot: int | None = None,
+        core: int | None = None,
+        buffer: int | None = None,
+        when_full: WhenFull = "block",
+        low_latency: bool = False,
+        user: str = "",
+    ) -> Device:
+        """Creates or resumes a stream, as both its producer and its consumer. Earlier ones are fenced off.
+
+        The arguments are those of `Device` and of `open_producer`.
+        """
+        to = _Destination(self._handle, user, name, low_latency, when_full)
+        return Device(
+            circuit, dem=dem, rule=rule, rounds_per_shot=rounds_per_shot, core=core, buffer=buffer, _to=to
+        )
 
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""

@@ -8,7 +8,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 function(seamgrid_python_module target)
   nanobind_add_module(${target} NOMINSIZE NB_SUPPRESS_WARNINGS ${ARGN} ${sources})
   target_compile_definitions(${target} PRIVATE SEAMGRID_VERSION="${PROJECT_VERSION}")
-  target_link_libraries(${target} PRIVATE sg_offline sg_sweep)
+  target_link_libraries(${target} PRIVATE sg_device sg_sweep)
 endfunction()
 # One wheel then serves every Python, since what depends on the version is in a package of its own.
 set(split BACKEND_MODULE nanobind_backend)

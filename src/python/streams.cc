@@ -3,6 +3,8 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/string.h>
 
+#include "python/device.h"
+
 namespace seamgrid {
 
 void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, bool already_raising) {
@@ -35,6 +37,7 @@ void bind_streams(nb::module_& module) {
   module.def("save_all_streams", [] { wait_without_raising(save_all_streams); });
   bind_producer(module);
   bind_consumer(module);
+  bind_device(module);
 }
 
 }  // namespace seamgrid

@@ -1,0 +1,35 @@
+# `cmake --install build` gives the program, and a package with the target seamgrid::seamgrid.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+add_library(sg_library INTERFACE)
+target_link_libraries(sg_library INTERFACE sg_device)
+target_compile_features(sg_library INTERFACE cxx_std_20)
+set_target_properties(sg_library PROPERTIES EXPORT_NAME seamgrid)
+
+function(seamgrid_install target)
+  get_target_property(is_installed ${target} SEAMGRID_INSTALLED)
+  if(is_installed)
+    return()
+  endif()
+  set_target_properties(${target} PROPERTIES SEAMGRID_INSTALLED ON)
+  install(TARGETS ${target} EXPORT seamgrid-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/seamgrid)
+  if(NOT target STREQUAL sg_library)
+    get_target_property(folder ${target} SOURCE_DIR)
+    install(DIRECTORY ${folder} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/seamgrid
+      FILES_MATCHING PATTERN *.h PATTERN *.testing.h EXCLUDE)
+  endif()
+  get_target_property(used ${target} INTERFACE_LINK_LIBRARIES)
+  list(FILTER used INCLUDE REGEX ^sg_)
+  foreach(module ${used})
+    seamgrid_install(${module})
+  endforeach()
+endfunction()
+
+seamgrid_install(sg_library)
+install(TARGETS seamgrid)
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/seamgrid)
+install(EXPORT seamgrid-targets NAMESPACE seamgrid:: DESTINATION ${package_folder})
+write_basic_package_version_file(seamgrid-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/seamgrid-config.cmake ${PROJECT_BINARY_DIR}/seamgrid-config-version.cmake
+  DESTINATION ${package_folder})

@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.25)
+project(replay CXX)
+find_package(seamgrid REQUIRED)
+add_executable(replay replay.cc)
+target_link_libraries(replay seamgrid::seamgrid)

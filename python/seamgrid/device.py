@@ -1,0 +1,90 @@
+"""Raw measurements in, and corrected observables out."""
+
+from typing import NamedTuple
+
+import stim
+from numpy.typing import ArrayLike
+
+from seamgrid import _core
+from seamgrid._arrays import as_bytes
+from seamgrid._device_stream import DeviceStream, blocks_when_full
+from seamgrid.model import Model
+from seamgrid.producer import WhenFull
+
+
+class _Destination(NamedTuple):
+    """Where a device's rounds are decoded. By default, that is in this process."""
+
+    client: _core.Client | None = None
+    user: str = ""
+    name: str = ""
+    low_latency: bool = False
+    when_full: WhenFull = "raise"
+
+    def options(self, rule: str | None) -> _core.DeviceOptions:
+        return _core.DeviceOptions(
+            self.client, _core.StreamName(self.user, self.name), rule, self.low_latency
+        )
+
+
+_IN_PROCESS = _Destination()
+
+
+class Device(DeviceStream):
+    """Decodes the shots of one circuit as their measurements come: here, or from `Cluster.open_device`."""
+
+    _handle: _core.Device
+
+    def __init__(
+        self,
+        circuit: stim.Circuit,
+        *,
+        dem: stim.DetectorErrorModel | Model | None = None,
+        rule: str | None = None,
+        rounds_per_shot: int | None = None,
+        core: int | None = None,
+        buffer: int | None = None,
+        _to: _Destination = _IN_PROCESS,
+    ) -> None:
+        """
+        Args:
+            circuit: Says how measurements give detectors and observables.
+            dem: The errors to decode by, if not the circuit's own. It has the same detectors and observables.
+            rounds_per_shot: For more or fewer passes of the circuit's loop, or `ENDLESS`.
+            rule, core, buffer: As in `Cluster.open_producer`.
+        """
+        if not isinstance(circuit, stim.Circuit):
+            raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
+        if rounds_per_shot is not None and not 0 <= rounds_per_shot < 2**64:
+            raise _core.Error(f"a shot can't have {rounds_per_shot} rounds")
+        blocks = blocks_when_full(_to.when_full)
+        if dem is None:
+            model = Model.from_stim_circuit(circuit)
+        else:
+            model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
+        if core is not None or buffer is not None:
+            model = model.with_window(core=core, buffer=buffer)
+        handle = _core.Device(str(circuit), model._compiled, _to.options(rule), rounds_per_shot)
+        self._adopt(handle, model, model.num_observables, blocks)
+
+    def append_measurements(
+        self, bits: ArrayLike, *, sweep_bits: ArrayLike | None = None, at: tuple[int, int] | None = None
+    ) -> None:
+        """Takes the next measurements, however many. They may run on into later shots.
+
+        A call that raises `seamgrid.Error` or `BacklogFull` has taken nothing.
+
+        Args:
+            bits: One for each measurement, in the circuit's order. Any rows must be shots or rounds.
+            sweep_bits: A row for each shot whose first measurement is among `bits`. By default they are 0.
+            at: The `position` that the piece belongs at. One that was lost or repeated is then noticed.
+        """
+        sweeps = None if sweep_bits is None else as_bytes(sweep_bits)
+        self._appended(self._handle.append(as_bytes(bits), sweeps, at, False, self._blocks))
+
+    def end_shot(
+        self, bits: ArrayLike = (), *, sweep_bits: ArrayLike | None = None, at: tuple[int, int] | None = None
+    ) -> None:
+        """The same, for just the rest of the shot, if there is any. That fixes an endless shot's length."""
+        sweeps = None if sweep_bits is None else as_bytes(sweep_bits)
+        self._appended(self._handle.append(as_bytes(bits), sweeps, at, True, self._blocks))

@@ -1,0 +1,1 @@
+seamgrid_module(device USES sg_circuit sg_offline TEST_USES sg_client_testing)

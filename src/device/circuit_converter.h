@@ -1,0 +1,48 @@
+#pragma once
+
+#include "device/device.h"
+#include "device/outbox.h"
+#include "device/shot_steps.h"
+
+namespace seamgrid::device {
+
+/// Converts the shots of one circuit. A call that throws `Error` for its input changes nothing.
+class CircuitConverter final : public Converter {
+ public:
+  CircuitConverter(ShotSteps steps, const Model& model, Round shot_length);
+
+  // As in `Device`.
+  void append(const Measurements& piece, Outbox& outbox);
+  void end_shot(const Measurements& rest, Outbox& outbox);
+  uint32_t sweep_bits() const { return steps_.sweep_bits(); }
+  void check_row_width(uint64_t width) const;
+
+  uint64_t taken() const override { return converted_ + tape_.held(); }
+  uint64_t converted() const override { return converted_; }
+  Bytes state() const override;
+  void restore(ByteView state, const Extent& last) override;
+  void seal(Outbox& outbox) override;
+
+ private:
+  /// Puts the piece on the tape. Returns the sweep bits of the shots after the one that is then under way.
+  ByteView take(const Measurements& piece);
+  void take_sweep_bits(ByteView& rows);
+  /// Gives the shot's whole rounds whose start so many measurements follow. Returns whether that ends it.
+  bool convert(Round length, uint64_t lookahead, Outbox& outbox);
+  void forget_shot();
+
+  const ShotSteps steps_;
+  const Round length_;
+  const uint64_t in_shot_;  ///< Measurements, or 0 if shots are endless.
+  /// By each round before the last at which an observable becomes final: all that then are.
+  std::map<Round, Words> early_finals_;
+  Words all_observables_;
+
+  Tape tape_;
+  StepRunner runner_;
+  uint64_t converted_ = 0;
+  Bytes sweep_bits_;
+  Words parities_;
+};
+
+}  // namespace seamgrid::device

@@ -1,0 +1,67 @@
+#include "device/circuit_interpreter.h"
+
+#include "base/pack.h"
+#include "decode/round_bounds.h"
+#include "decode/syndrome_check.h"
+#include "model/limits.h"
+
+namespace seamgrid::device {
+namespace {
+
+struct Shot {
+  Words prediction;
+  Words final;
+  Words observables;
+  SG_FIELDS(prediction, final, observables)
+};
+static_assert(3 * (kMaxObservables / 64 * 9) + 64 + DeviceStream::kMaxState <= kMaxCursorState);
+
+class CircuitInterpreter final : public Interpreter {
+ public:
+  explicit CircuitInterpreter(const Model& model) : model_(model), words_(model.observables(0).size()) {}
+
+  void check(const Reading& reading) const override {
+    if (reading.parities.size() != words_ || reading.final.size() != words_)
+      throw Error("a note is malformed");
+  }
+
+  void start_shot() override {
+    for (Words* words : {&shot_.prediction, &shot_.final, &shot_.observables}) words->assign(words_, 0);
+  }
+
+  void follow(std::span<const Reading> readings, Update& update) override {
+    const Round first = update.extent.first.round_in_shot;
+    const Round length = update.extent.shot_length;
+    if (!are_below(update.edges,
+                   [&](size_t r) -> uint32_t { return model_.kind(first + r, length).edges.size(); }))
+      throw Error("a correction from round {} names an edge that the model lacks", update.extent.first.round);
+    flip_observables(model_, length, first, update.edges, shot_.prediction);
+    if (!readings.empty() && !update.failed) {
+      shot_.final = readings.back().final;
+      for (size_t i = 0; i < words_; i++)
+        shot_.observables[i] = (readings.back().parities[i] ^ shot_.prediction[i]) & shot_.final[i];
+    }
+    std::tie(update.prediction, update.final, update.observables) = shot_.fields();
+  }
+
+  Bytes state() const override { return pack(shot_); }
+  void restore(ByteView state) override {
+    shot_ = unpack<Shot>(state);
+    for (const Words* words : {&shot_.prediction, &shot_.final, &shot_.observables}) {
+      if (words->size() != words_) throw Error("its cursor is malformed");
+    }
+  }
+
+ private:
+  const Model model_;
+  const size_t words_;
+  Shot shot_;
+};
+
+}  // namespace
+
+std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model) {
+  return std::make_unique<CircuitInterpreter>(model);
+}
+
+}  // namespace seamgrid::device

@@ -1,0 +1,231 @@
+#include "device/core.h"
+
+#include <sys/eventfd.h>
+
+#include "base/pack.h"
+#include "rounds/codec.h"
+
+namespace seamgrid {
+namespace device {
+namespace {
+
+template <class Record>
+Record unpack_record(ByteView bytes) {
+  std::tuple<uint32_t> format;
+  try {
+    format = unpack<decltype(format)>(bytes);
+  } catch (const Error&) {  // It is told of below.
+  }
+  if (std::get<0>(format) == kFormat) return unpack<Record>(bytes);
+  if (std::get<0>(format) >> 8 == kFormat >> 8)
+    throw Error("a later release's device has used it; upgrade this one");
+  throw Error("its cursor or its rounds aren't a device's");
+}
+
+}  // namespace
+
+Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
+           std::unique_ptr<Interpreter> interpreter)
+    : model_(std::make_shared<const Model>(model)),
+      name_(options.stream.name),
+      check_interrupt_(options.check_interrupt),
+      event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      line_(
+          (options.cluster ? open_cluster_line : open_local_line)(model, options, [this] { on_readable(); })),
+      converter_(std::move(converter)),
+      interpreter_(std::move(interpreter)) {
+  if (event_.get() < 0) throw Error("can't open a device: this process has too many files open");
+  const Past past = line_->past();
+  try {
+    resume(past);
+  } catch (const Error& error) {
+    throw Error("can't resume stream \"{}\": {}", name_, error.what());
+  }
+}
+
+void Core::resume(const Past& past) {
+  read_until_ = past.cursor.position;
+  if (read_until_ != Position{} || !past.cursor.state.empty())
+    saved_ = unpack_record<SavedState>(past.cursor.state);
+  if (read_until_.round_in_shot != 0) interpreter_->restore(saved_.interpreter);
+  const Position end = past.last ? past.last->end() : Position{};
+  std::deque<Reading> readings;
+  Note last{.end = read_until_.round};
+  for (const Blob& bytes : past.notes) {
+    Note note = unpack_record<Note>(bytes.view());
+    if (note.first > last.end) break;
+    for (Reading& reading : note.readings) {
+      interpreter_->check(reading);
+      if (reading.round >= read_until_.round) readings.push_back(std::move(reading));
+    }
+    last = std::move(note);
+  }
+  if (last.end != end.round) throw Error("its unread rounds from {} on aren't a device's", last.end);
+  if (end.round_in_shot != 0) converter_->restore(last.converter, *past.last);
+  outbox_.emplace(*line_, *converter_, model_->windowing(), past.last, std::move(readings));
+}
+
+Core::~Core() { send_or_report(); }
+
+void Core::send_or_report() {
+  if (!line_->saves()) return;
+  const std::lock_guard lock(writing_);
+  DevicePosition kept{position().shot, outbox_->next().round_in_shot == 0 ? 0 : converter_->converted()};
+  std::string reason = "their rounds aren't whole, or depend on what follows";
+  try {
+    outbox_->send();
+  } catch (const Error& error) {
+    kept = outbox_->acknowledged();
+    reason = error.what();
+  }
+  if (kept == position() || std::exchange(reported_, position()) == position()) return;
+  std::fputs(fmt::format("seamgrid: stream \"{}\": the measurements from {} of shot {} on aren't saved: {}\n",
+                         name_, kept.measurement, kept.shot, reason)
+                 .c_str(),
+             stderr);
+}
+
+void Core::on_readable() {
+  readable_.notify();
+  if (signals_event_) eventfd_write(event_.get(), 1);
+}
+
+void Core::check_position(const DevicePosition& given) const {
+  const DevicePosition next = position();
+  if (given == next) return;
+  throw Error(
+      "the piece is {}: it starts at measurement {} of shot {}, but the device is at measurement {} of shot "
+      "{}",
+      given < next ? "late" : "early", given.measurement, given.shot, next.measurement, next.shot);
+}
+
+std::optional<Update> Core::next_update() {
+  while (unread_.rounds == 0) {
+    const std::optional<CorrectionBatch> batch = line_->read();
+    if (!batch) return std::nullopt;
+    if (batch->is_too_large) throw Error("{}", describe_too_large(*batch));
+    edges_.clear();
+    batch->failed ? edges_.starts.resize(batch->extent.rounds + 1)
+                  : decode_rounds(batch->edges.view(), 0, batch->extent.rounds, edges_);
+    unread_ = batch->extent;
+    unread_failed_ = batch->failed;
+  }
+  if (unread_.first != read_until_)
+    throw Error("the corrections from round {} were lost to an earlier error", read_until_.round);
+  Update update{.extent = unread_, .model = model_};
+  Extent& extent = update.extent;
+  if (extent.shot_length != kEndless)
+    extent.rounds = std::min<Round>(extent.rounds, extent.shot_length - extent.first.round_in_shot);
+  extent.sealed &= extent.rounds == unread_.rounds && extent.at(extent.rounds).round_in_shot != 0;
+  update.edges.add_rounds(RoundsView(edges_).slice(edges_.rounds() - unread_.rounds, extent.rounds));
+  unread_.first = extent.end();
+  unread_.rounds -= extent.rounds;
+
+  if (extent.first.round_in_shot == 0) {
+    interpreter_->start_shot();
+    saved_.failed = false;
+  }
+  update.failed = saved_.failed |= unread_failed_;
+  outbox_->take_readings(extent.end().round, readings_);
+  interpreter_->follow(readings_, update);
+  read_until_ = extent.end();
+  is_confirmed_ = false;
+  return update;
+}
+
+void Core::confirm() {
+  if (!line_->saves()) return;
+  saved_.interpreter = read_until_.round_in_shot != 0 ? interpreter_->state() : Bytes();
+  line_->confirm({read_until_, pack(saved_)});
+  is_confirmed_ = true;
+}
+
+}  // namespace device
+
+DeviceStream::DeviceStream(std::unique_ptr<device::Core> core) : core_(std::move(core)) {}
+DeviceStream::~DeviceStream() = default;
+
+const Model& DeviceStream::model() const { return *core_->model_; }
+
+DevicePosition DeviceStream::position() const {
+  const std::lock_guard lock(core_->writing_);
+  return core_->position();
+}
+
+DevicePosition DeviceStream::acknowledged() const {
+  const std::lock_guard lock(core_->writing_);
+  return core_->outbox_->acknowledged();
+}
+
+std::optional<Update> DeviceStream::read(Duration timeout) {
+  device::Core& core = *core_;
+  std::optional<Update> update;
+  const auto is_over = [&] {
+    const std::lock_guard lock(core.reading_);
+    if (!core.is_confirmed_) core.confirm();
+    update = core.next_update();
+    if (eventfd_t count = 0; !update && core.signals_event_ && eventfd_read(core.event_.get(), &count) == 0)
+      update = core.next_update();
+    return update || core.line_->finished();
+  };
+  core.readable_.wait(timeout, std::cref(is_over), core.check_interrupt_);
+  return update;
+}
+
+bool DeviceStream::finished() const {
+  const std::lock_guard lock(core_->reading_);
+  return core_->unread_.rounds == 0 && core_->line_->finished();
+}
+
+int DeviceStream::descriptor() {
+  if (!core_->signals_event_.exchange(true)) core_->on_readable();
+  return core_->event_.get();
+}
+
+std::vector<DetectorPair> Update::detector_pairs() const {
+  std::vector<DetectorPair> pairs;
+  append_detector_pairs(*model, extent.shot_length, extent.first.round_in_shot, edges, pairs);
+  return pairs;
+}
+
+void DeviceStream::confirm(ByteView state) {
+  if (state.size() > kMaxState)
+    throw Error("the state has {} bytes, but may have at most {}", state.size(), kMaxState);
+  const std::lock_guard lock(core_->reading_);
+  core_->saved_.user.assign(state.begin(), state.end());
+  core_->confirm();
+}
+
+Bytes DeviceStream::state() const {
+  const std::lock_guard lock(core_->reading_);
+  return core_->saved_.user;
+}
+
+bool DeviceStream::flush(Duration timeout) {
+  core_->send();
+  return core_->line_->flush(std::min(timeout, kNoTimeout));
+}
+
+void DeviceStream::save() {
+  core_->send();
+  core_->line_->save();
+}
+
+void DeviceStream::save_or_report() noexcept {
+  core_->send_or_report();
+  if (core_->line_->saves()) core_->line_->save_or_report();
+}
+
+void DeviceStream::seal() {
+  const std::lock_guard lock(core_->writing_);
+  core_->converter_->seal(*core_->outbox_);
+  core_->outbox_->seal();
+}
+
+bool DeviceStream::close(Duration timeout) {
+  core_->is_closed_ = true;
+  seal();
+  return core_->line_->close(std::min(timeout, kNoTimeout));
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,91 @@
+#include "device/device.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "client/live_cluster.testing.h"
+#include "device/repetition_code.testing.h"
+#include "model/compile.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr uint32_t kQubits = 70;  // So that a round takes two words.
+constexpr uint32_t kRounds = 300;
+constexpr uint32_t kShots = 6;
+
+/// Shot k stores k % 2. Its data flips so often that only its rounds together can tell.
+class DeviceTest : public testing::Test {
+ protected:
+  DeviceTest() {
+    for (uint32_t shot = 0; shot < kShots; shot++) {
+      Bytes data(kQubits, shot % 2);
+      for (uint32_t round = 0; round < kRounds; round++) {
+        data[random_() % kQubits] ^= 1;
+        for (uint32_t check = 0; check + 1 < kQubits; check++)
+          record_.push_back(data[check] ^ data[check + 1] ^ (random_() % 100 == 0 ? 1 : 0));
+      }
+      record_.insert(record_.end(), data.begin(), data.end());
+    }
+  }
+
+  std::unique_ptr<Device> open(Client* cluster = nullptr) const {
+    return std::make_unique<Device>(code_.circuit(kRounds), model_,
+                                    DeviceOptions{cluster, {.name = "device"}});
+  }
+
+  /// From where the device is, in pieces.
+  void append_until(Device& device, size_t end) {
+    size_t next = device.position().shot * record_.size() / kShots + device.position().measurement;
+    for (size_t size = 0; next < end; next += size) {
+      size = std::min<size_t>(random_() % 500, end - next);
+      ASSERT_FALSE(device.append_measurements({ByteView(record_).subspan(next, size)}));
+    }
+  }
+
+  static void count(Device& device, const Update& update) {
+    Bytes answers = device.state();
+    if (update.completes_shot()) answers.push_back(update.observable(0).value());
+    device.confirm(answers);
+  }
+
+  const RepetitionCode code_{kQubits};
+  const Model model_ = compile_model(code_.dem(kRounds), "code").with_windowing({20, 8});
+  std::mt19937_64 random_{1};
+  Bytes record_;
+};
+
+TEST_F(DeviceTest, OneThreadAppendsWhileAnotherReads) {
+  const auto device = open();
+  const std::jthread appender([&] {
+    append_until(*device, record_.size());
+    device->close();
+  });
+  while (const auto update = device->read()) count(*device, *update);
+  EXPECT_EQ(device->state(), (Bytes{0, 1, 0, 1, 0, 1}));
+  EXPECT_TRUE(device->finished());
+}
+
+TEST_F(DeviceTest, GoesOnFromTheOneThatItFences) {
+  const LiveCluster cluster;
+  Client client(cluster.file());
+  const auto first = open(&client);
+  append_until(*first, record_.size() * 3 / 4);
+  while (first->state().empty()) count(*first, first->read(kAges).value());
+  ASSERT_TRUE(first->flush(kAges));
+  cluster.kill(2);
+
+  Client other(cluster.file());
+  const auto second = open(&other);
+  EXPECT_EQ(second->position(), first->acknowledged());
+  EXPECT_NE(second->position().measurement, 0);
+  append_until(*second, record_.size());
+  ASSERT_TRUE(second->close(kAges));
+  while (const auto update = second->read(kAges)) count(*second, *update);
+  EXPECT_EQ(second->state(), (Bytes{0, 1, 0, 1, 0, 1}));
+}
+
+}  // namespace
+}  // namespace seamgrid

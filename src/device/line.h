@@ -1,0 +1,47 @@
+#pragma once
+
+#include "device/stream.h"
+
+namespace seamgrid::device {
+
+/// What earlier devices have left in a stream.
+struct Past {
+  std::optional<Extent> last;  ///< Its last batch.
+  Cursor cursor;
+  std::vector<Blob> notes;  ///< From the cursor on.
+};
+
+/// Takes a stream's rounds to where they are decoded, and brings back their corrections. One thread may write
+/// while another reads, and any may wait. The methods are as in `ProducerHandle` and `ConsumerHandle`.
+class Line {
+ public:
+  virtual ~Line() = default;
+
+  virtual std::optional<Refusal> wait_for_room(Duration timeout) = 0;
+  virtual void take(const RoundBatch& batch) = 0;
+  /// No shot is under way.
+  virtual bool close(Duration timeout) = 0;
+  /// Never waits.
+  virtual std::optional<CorrectionBatch> read() = 0;
+  virtual bool finished() = 0;
+
+  // One that saves nothing needs none of the rest.
+
+  virtual bool saves() const { return false; }
+  virtual Past past() { return {}; }
+  virtual Round acknowledged() { return 0; }
+  virtual void confirm(const Cursor& /*cursor*/) {}
+  virtual bool flush(Duration /*timeout*/) { return true; }
+  virtual void save() {}
+  virtual void save_or_report() {}
+};
+
+// Each calls `on_readable`, on any thread, when `read` or `finished` may have changed.
+
+/// It decodes in `read`, with the code of a node's units.
+std::unique_ptr<Line> open_local_line(const Model& model, const DeviceOptions& options,
+                                      std::function<void()> on_readable);
+std::unique_ptr<Line> open_cluster_line(const Model& model, const DeviceOptions& options,
+                                        std::function<void()> on_readable);
+
+}  // namespace seamgrid::device

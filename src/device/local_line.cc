@@ -1,0 +1,106 @@
+#include <deque>
+#include <mutex>
+
+#include "device/line.h"
+#include "pool/stream/job_cutter.h"
+#include "pool/unit/corrector.h"
+
+namespace seamgrid::device {
+namespace {
+
+constexpr size_t kMostUnreadBytes = size_t{1} << 30;
+/// Enough to fill the kernel's vectors, and few enough that a read takes about a millisecond.
+constexpr Round kJobRounds = 1024;
+
+/// With about what the device keeps for each shot.
+size_t cost_of(const RoundBatch& batch) {
+  return batch.defects.size() + 128 * (1 + batch.extent.end().shot - batch.extent.first.shot);
+}
+
+class LocalLine final : public Line {
+ public:
+  LocalLine(const Model& model, Rule rule, std::function<void()> on_readable)
+      : model_(model), rule_(rule), on_readable_(std::move(on_readable)), cutter_(model.windowing(), {}) {
+    if (!has_rule(model.version(), rule)) throw Error("this model doesn't have the rule {}", rule_name(rule));
+  }
+
+  std::optional<Refusal> wait_for_room(Duration /*timeout*/) override {
+    const std::lock_guard lock(mutex_);
+    if (unread_bytes_ < kMostUnreadBytes) return std::nullopt;
+    return Refusal{end_, fmt::format("unread bytes of a device in process ({})", kMostUnreadBytes),
+                   std::chrono::milliseconds(10)};
+  }
+
+  void take(const RoundBatch& batch) override {
+    std::unique_lock lock(mutex_);
+    unread_.push_back(batch);
+    unread_bytes_ += cost_of(batch);
+    end_ = batch.extent.end().round;
+    lock.unlock();
+    on_readable_();
+  }
+
+  bool close(Duration /*timeout*/) override {
+    std::unique_lock lock(mutex_);
+    is_closed_ = true;
+    lock.unlock();
+    on_readable_();
+    return true;
+  }
+
+  std::optional<CorrectionBatch> read() override {
+    while (corrected_.empty()) {
+      std::optional<pool::Job> job = cutter_.next(kJobRounds);
+      if (job) {
+        if (!job->carried_in) job->carried_in = std::move(carried_);
+        pool::Outcome outcome = corrector_.run(model_, rule_, *job);
+        carried_ = std::move(outcome.carried_out);
+        std::ranges::move(outcome.batches, std::back_inserter(corrected_));
+      } else if (!feed_cutter()) {
+        return std::nullopt;
+      }
+    }
+    CorrectionBatch batch = std::move(corrected_.front());
+    corrected_.pop_front();
+    return batch;
+  }
+
+  bool finished() override { return is_finished_; }
+
+ private:
+  bool feed_cutter() {
+    const std::lock_guard lock(mutex_);
+    is_finished_ = is_closed_ && unread_.empty();
+    if (unread_.empty()) return false;
+    cutter_.feed(unread_.front());
+    unread_bytes_ -= cost_of(unread_.front());
+    unread_.pop_front();
+    return true;
+  }
+
+  const KernelModel model_;
+  const Rule rule_;
+  const std::function<void()> on_readable_;
+
+  std::mutex mutex_;  ///< Guards these four.
+  std::deque<RoundBatch> unread_;
+  size_t unread_bytes_ = 0;
+  Round end_ = 0;
+  bool is_closed_ = false;
+
+  // The reader's.
+  pool::JobCutter cutter_;
+  pool::Corrector corrector_;
+  std::vector<EdgeIndex> carried_;
+  std::deque<CorrectionBatch> corrected_;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Line> open_local_line(const Model& model, const DeviceOptions& options,
+                                      std::function<void()> on_readable) {
+  return std::make_unique<LocalLine>(model, options.rule.value_or(kDefaultRule), std::move(on_readable));
+}
+
+}  // namespace seamgrid::device

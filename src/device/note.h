@@ -1,0 +1,39 @@
+#pragma once
+
+// What a device saves beside its rounds and in its cursor. The order of fields is the format: only append.
+
+#include "device/step.h"
+#include "rounds/batch.h"
+
+namespace seamgrid::device {
+
+/// Starts both records. Its last digit is their version.
+constexpr uint32_t kFormat = 0xDE71CE01;
+
+/// What the measurements say that no detection event does.
+struct Reading {
+  Round round = 0;  ///< Over the stream. It counts once this round is corrected.
+  Words parities;   ///< Of the observables' measurements.
+  Words final;      ///< The observables that no later round can change.
+  SG_FIELDS(round, parities, final)
+};
+
+/// Each batch has one (rounds/notes.h). So whatever is acknowledged can be both finished and gone on from.
+struct Note {
+  uint32_t format = 0;
+  Round first = 0;  ///< Of the batch's rounds.
+  Round end = 0;
+  std::vector<Reading> readings;  ///< Of those rounds.
+  Bytes converter;                ///< Its state after them, unless a shot ends there.
+  SG_FIELDS(format, first, end, readings, converter)
+};
+
+struct SavedState {
+  uint32_t format = 0;
+  Bytes user;
+  bool failed = false;
+  Bytes interpreter;  ///< Its state, unless the cursor is between shots.
+  SG_FIELDS(format, user, failed, interpreter)
+};
+
+}  // namespace seamgrid::device

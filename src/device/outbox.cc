@@ -1,0 +1,116 @@
+#include "device/outbox.h"
+
+#include "base/pack.h"
+#include "rounds/codec.h"
+#include "rounds/notes.h"
+
+namespace seamgrid::device {
+namespace {
+
+constexpr size_t kBatchRounds = 4096;
+constexpr size_t kBatchItems = 64 << 10;
+static_assert(4 * kBatchRounds < kMaxBatchRounds && 16 * kBatchItems < kMaxBatchBytes);
+/// So that a slow device's rounds are saved though their window is far from whole.
+constexpr Duration kLongestGathering = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Outbox::Outbox(Line& line, const Converter& converter, const Windowing& windowing,
+               const std::optional<Extent>& last, std::deque<Reading> readings)
+    : line_(line),
+      converter_(converter),
+      windowing_(windowing),
+      next_(last ? last->end() : Position{}),
+      open_{.first = next_, .shot_length = last ? last->shot_length : kEndless},
+      ends_{{next_.round, {next_.shot, converter.converted()}}},
+      sent_readings_(std::move(readings)) {}
+
+void Outbox::note(Reading reading) {
+  reading.round = next_.round;
+  note_.readings.push_back(std::move(reading));
+}
+
+void Outbox::add_round(std::span<const uint32_t> items, Round shot_length) {
+  SG_CHECK(shot_length == open_.shot_length || open_.first.shot == next_.shot);
+  rounds_.add_round(items);
+  open_.rounds++;
+  open_.shot_length = shot_length;
+  next_.round++;
+  if (++next_.round_in_shot == shot_length) {
+    next_ = {next_.round, next_.shot + 1, 0};
+    window_end_ = 0;
+  } else if (next_.round_in_shot > window_end_ && windowing_.core != 0) {
+    const Round past_buffer =
+        next_.round_in_shot - std::min<Round>(windowing_.buffer, next_.round_in_shot - 1);
+    window_end_ = windowing_.buffer + (past_buffer + windowing_.core - 1) / windowing_.core * windowing_.core;
+  }
+  completes_window_ |= next_.round_in_shot == window_end_;
+}
+
+void Outbox::cut_if_large() {
+  if (open_.rounds >= kBatchRounds || rounds_.items.size() >= kBatchItems ||
+      (!note_.readings.empty() && note_.readings.size() * note_.readings[0].parities.size() >= kBatchItems))
+    cut();
+}
+
+void Outbox::send_if_due() {
+  if (!completes_window_ && unsent_.empty() &&
+      !(line_.saves() && Clock::now() - last_sent_ >= kLongestGathering))
+    return;
+  try {
+    send();
+  } catch (const Error&) {  // The measurements are taken, so it is the next call that must throw.
+  }
+}
+
+void Outbox::send() {
+  if (open_.rounds != 0 || open_.sealed) cut();
+  for (; !unsent_.empty(); unsent_.pop_front()) line_.take(unsent_.front());
+}
+
+void Outbox::cut() {
+  const bool is_mid_shot = next_.round_in_shot != 0;
+  open_.resumable = is_mid_shot;
+  Bytes code;
+  encode_rounds(rounds_, code);
+  if (line_.saves()) {
+    note_.first = open_.first.round;
+    note_.end = next_.round;
+    note_.converter = is_mid_shot ? converter_.state() : Bytes();
+    if (open_.rounds != 0) append_note(pack(note_), code);
+    acknowledged();
+    // A bare seal adds no round, so it counts as acknowledged only with the next batch.
+    ends_.push_back(
+        {next_.round + (open_.rounds == 0 ? 1 : 0), {next_.shot, is_mid_shot ? converter_.converted() : 0}});
+    last_sent_ = Clock::now();
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(note_.readings, std::back_inserter(sent_readings_));
+  }
+  note_.readings.clear();
+  rounds_.clear();
+  completes_window_ = false;
+  unsent_.push_back(
+      {std::exchange(open_, {.first = next_, .shot_length = open_.shot_length}), Blob(std::move(code))});
+}
+
+void Outbox::seal() {
+  open_.sealed = next_.round_in_shot != 0;
+  next_ = open_.end();
+  send();
+}
+
+DevicePosition Outbox::acknowledged() {
+  const Round saved = line_.acknowledged();
+  while (ends_.size() > 1 && ends_[1].first <= saved) ends_.pop_front();
+  return ends_.front().second;
+}
+
+void Outbox::take_readings(Round end, std::vector<Reading>& out) {
+  const std::lock_guard lock(mutex_);
+  for (out.clear(); !sent_readings_.empty() && sent_readings_.front().round < end; sent_readings_.pop_front())
+    out.push_back(std::move(sent_readings_.front()));
+}
+
+}  // namespace seamgrid::device

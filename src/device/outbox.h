@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "device/line.h"
+#include "device/note.h"
+
+namespace seamgrid::device {
+
+class Outbox;
+
+/// Turns measurements into rounds, which it gives to an `Outbox`.
+class Converter {
+ public:
+  virtual ~Converter() = default;
+
+  /// The measurements of the shot under way that it has taken,
+  virtual uint64_t taken() const = 0;
+  /// and those of them that its `state` covers.
+  virtual uint64_t converted() const = 0;
+  /// Enough to go on in mid-shot, after the last round that it gave.
+  virtual Bytes state() const = 0;
+  /// That round ended `last`. Throws `Error` if the state is malformed, or of another circuit.
+  virtual void restore(ByteView state, const Extent& last) = 0;
+  /// Gives the rounds that it can of those that it holds, and forgets the shot.
+  virtual void seal(Outbox& outbox) = 0;
+};
+
+/// Gathers rounds into batches. It sends one when that lets a window be decoded, or has long waited.
+class Outbox {
+ public:
+  /// `readings` are those of the stream's rounds that no update has covered.
+  Outbox(Line& line, const Converter& converter, const Windowing& windowing,
+         const std::optional<Extent>& last, std::deque<Reading> readings);
+
+  /// Where the next round goes.
+  const Position& next() const { return next_; }
+  /// Adds a reading to the next round.
+  void note(Reading reading);
+  /// An endless shot is given its length with the first of its last rounds, or before.
+  void add_round(std::span<const uint32_t> items, Round shot_length);
+
+  // Call these only while the converter's state is that after the last round.
+
+  void cut_if_large();
+  void send_if_due();
+  void send();
+  /// Sends, and ends any shot under way.
+  void seal();
+
+  DevicePosition acknowledged();
+  /// Moves out the readings of the rounds before `end`, which were sent. Unlike the rest, it is the reader's.
+  void take_readings(Round end, std::vector<Reading>& out);
+
+ private:
+  void cut();
+
+  Line& line_;
+  const Converter& converter_;
+  const Windowing windowing_;
+  Position next_;
+  Extent open_;  ///< Of `rounds_`. Invariant: it ends at `next_`.
+  RoundLists rounds_;
+  Note note_{.format = kFormat};
+  std::deque<RoundBatch> unsent_;
+  Round window_end_ = 0;  ///< Of the shot's next window.
+  bool completes_window_ = false;
+  Time last_sent_;
+  /// Where each batch ends. Invariant: the first is acknowledged.
+  std::deque<std::pair<Round, DevicePosition>> ends_;
+
+  std::mutex mutex_;
+  std::deque<Reading> sent_readings_;  ///< Guarded by it.
+};
+
+}  // namespace seamgrid::device

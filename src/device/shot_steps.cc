@@ -1,0 +1,210 @@
+#include "device/shot_steps.h"
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid::device {
+namespace {
+
+using circuit::Circuit;
+using circuit::Instruction;
+
+/// The largest loop of a circuit. A *stride* is the fewest of its passes that make whole periods of the
+/// model.
+struct Loop {
+  size_t place = 0;  ///< Among the instructions.
+  uint64_t stride_passes = 0;
+  Round stride_rounds = 0;
+  circuit::Counts before;
+  /// The strides that may be taken from the circuit's own shot, to leave a shot of the model.
+  uint64_t spare_strides = 0;
+};
+
+std::optional<Loop> find_loop(const Circuit& circuit, const Model& model) {
+  const auto largest = std::ranges::max_element(circuit.instructions, {}, [](const Instruction& each) {
+    return each.counts.measurements == 0 ? 0 : __uint128_t{each.counts.detectors} * each.passes;
+  });
+  const auto [head, period, tail] = model.folding();
+  const Round length = model.source_length();
+  if (largest->body.empty() || largest->counts.detectors == 0 || largest->counts.measurements == 0 ||
+      period == 0)
+    return std::nullopt;
+  const uint64_t in_period = model.first_detector(head + period, length) - model.first_detector(head, length);
+  if (in_period == 0) return std::nullopt;
+  const uint64_t shared = std::gcd(in_period, largest->counts.detectors);
+  Loop loop{.place = static_cast<size_t>(largest - circuit.instructions.begin()),
+            .stride_passes = in_period / shared,
+            .stride_rounds = largest->counts.detectors / shared * period};
+  for (const Instruction& each : std::span(circuit.instructions).first(loop.place))
+    loop.before.add(each.counts, each.passes);
+  // Passes that are added must lie among the rounds that the model repeats.
+  const uint64_t loop_end = loop.before.detectors + largest->passes * largest->counts.detectors;
+  if (std::max(loop.before.detectors, model.first_detector(head, length)) + in_period >
+      std::min(loop_end, model.first_detector(length - tail, length)))
+    return std::nullopt;
+  loop.spare_strides = std::min((largest->passes - 1) / loop.stride_passes,
+                                (length - model.folding().slots()) / loop.stride_rounds);
+  return loop;
+}
+
+std::vector<Step> steps_of(const circuit::Declarations& found, uint32_t measurements, const Model& model,
+                           Round length) {
+  std::vector<uint32_t> sizes;
+  for (Round round = 0; round < length; round++) sizes.push_back(model.kind(round, length).detectors);
+  SG_CHECK(model.first_detector(length, length) == found.detectors.size());
+  return make_steps(found.detectors, sizes, found.inclusions, 0, measurements);
+}
+
+/// A shot with some strides more than the fewest.
+struct Sample {
+  std::vector<Step> steps;
+  Round middle = 0;  ///< Of the loop.
+  uint64_t passes = 0;
+  /// The most passes that one detector or inclusion depends on. No further pass changes them.
+  uint64_t reach = 0;
+};
+
+Sample take_sample(const Circuit& circuit, const Model& model, const Loop& loop, uint64_t strides) {
+  const std::span all(circuit.instructions);
+  const Instruction& repeat = all[loop.place];
+  Sample sample{.passes = repeat.passes + (strides - loop.spare_strides) * loop.stride_passes};
+  const Round length = model.source_length() + (strides - loop.spare_strides) * loop.stride_rounds;
+  circuit::Unrolled shot;
+  shot.add(all.first(loop.place));
+  shot.add(repeat.body, sample.passes);
+  const uint64_t loop_end = shot.counts().measurements;
+  shot.add(all.subspan(loop.place + 1));
+  const circuit::Declarations found = find_declarations(shot, circuit.qubits);
+  sample.steps = steps_of(found, shot.counts().measurements, model, length);
+  const auto pass_of = [&](uint64_t measurement) {
+    return (std::clamp(measurement, loop.before.measurements, loop_end) - loop.before.measurements) /
+           repeat.counts.measurements;
+  };
+  for (const circuit::Detector& each : found.detectors)
+    sample.reach = std::max(sample.reach, pass_of(each.declared) - pass_of(each.earliest) + 1);
+  for (const circuit::Inclusion& each : found.inclusions)
+    sample.reach = std::max(sample.reach, pass_of(each.declared) - pass_of(each.measurement) + 1);
+  const uint64_t middle = loop.before.detectors + sample.passes / 2 * repeat.counts.detectors;
+  while (model.first_detector(sample.middle + 1, length) <= middle) sample.middle++;
+  return sample;
+}
+
+/// Nothing unless the sample shows what further passes would add.
+std::optional<Folding> fold(const Sample& sample, const Loop& loop) {
+  const std::vector<Step>& steps = sample.steps;
+  const Round period = loop.stride_rounds;
+  Round begin = sample.middle;
+  Round end = begin + period;
+  if (sample.passes < 2 * (sample.reach + 2 * loop.stride_passes) || end > steps.size()) return std::nullopt;
+  while (begin != 0 && steps[begin - 1] == steps[begin - 1 + period]) begin--;
+  while (end != steps.size() && steps[end] == steps[end - period]) end++;
+  if (end - begin < 2 * period) return std::nullopt;
+  return Folding{static_cast<uint32_t>(begin), static_cast<uint32_t>(period),
+                 static_cast<uint32_t>(steps.size() - end + (end - begin) % period)};
+}
+
+void check_match(const Circuit& circuit, const Model& model, Round shot_length) {
+  const Round own = model.source_length();
+  const uint64_t detectors = model.first_detector(own, own);
+  if (circuit.counts.measurements == 0) throw Error("it has no measurements");
+  if (circuit.counts.detectors != detectors || circuit.observables != model.observable_count()) {
+    throw Error("it has {} detectors and {} observables, but the error model has {} and {}",
+                circuit.counts.detectors, circuit.observables, detectors, model.observable_count());
+  }
+  if (!model.allows_length(shot_length)) {
+    throw Error("its model, made for {} rounds, doesn't allow {}; see `seamgrid inspect`", own,
+                shot_length == kEndless ? "endless shots" : fmt::format("shots of {}", shot_length));
+  }
+}
+
+}  // namespace
+
+ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_length)
+    : sweep_bits_(circuit.sweep_bits) {
+  check_match(circuit, model, shot_length);
+  const Round own = model.source_length();
+  const std::optional<Loop> loop = find_loop(circuit, model);
+  if (!loop) {
+    if (shot_length != own)
+      throw Error("for shots of another length than {} rounds, put the rounds that repeat in a REPEAT block",
+                  own);
+    circuit::Unrolled shot;
+    shot.add(circuit.instructions);
+    slots_ = steps_of(find_declarations(shot, circuit.qubits), shot.counts().measurements, model, own);
+    summarise(model, shot_length);
+    return;
+  }
+  shortest_ = own - loop->spare_strides * loop->stride_rounds;
+  if (shot_length != kEndless &&
+      (shot_length < shortest_ || (shot_length - shortest_) % loop->stride_rounds != 0)) {
+    throw Error("its loop gives shots of {} rounds, or more in steps of {}, but not {}", shortest_,
+                loop->stride_rounds, shot_length);
+  }
+  const uint64_t all_strides =
+      shot_length == kEndless ? UINT64_MAX : (shot_length - shortest_) / loop->stride_rounds;
+  constexpr uint64_t kFirstStrides = 10;
+  constexpr uint64_t kMostStrides = 64;
+  for (uint64_t strides = kFirstStrides; slots_.empty();
+       strides = strides > kMostStrides ? all_strides : 3 * strides) {
+    if (strides == UINT64_MAX)
+      throw Error("its shots can't be endless, since a detector or an observable reaches across its loop");
+    Sample sample = take_sample(circuit, model, *loop, std::min(strides, all_strides));
+    if (strides >= all_strides) {
+      slots_ = std::move(sample.steps);
+    } else if (const std::optional<Folding> folding = fold(sample, *loop)) {
+      folding_ = *folding;
+      slots_ = std::move(sample.steps);
+      slots_.erase(slots_.begin() + folding_.head + folding_.period, slots_.end() - folding_.tail);
+      for (uint64_t passes = sample.passes - strides * loop->stride_passes;
+           passes < sample.reach || shortest_ < folding_.slots(); passes += loop->stride_passes)
+        shortest_ += loop->stride_rounds;
+    }
+  }
+  summarise(model, shot_length);
+}
+
+void ShotSteps::summarise(const Model& model, Round shot_length) {
+  if (folding_.period == 0) folding_.head = slots_.size();
+  fingerprint_ = shot_length;
+  for (uint32_t slot = 0; slot < slots_.size(); slot++) {
+    const Step& step = slots_[slot];
+    lookback_ = std::max(lookback_, step.lookback);
+    starts_.push_back(starts_.back() + step.measurements);
+    if (slot >= folding_.head && slot < folding_.head + folding_.period) in_period_ += step.measurements;
+    Words numbers{step.measurements, step.detectors};
+    for (const auto& [a, b] : step.words) numbers.insert(numbers.end(), {a, b});
+    for (const auto& [a, b] : step.terms) numbers.insert(numbers.end(), {a, b});
+    for (const auto& [a, b] : step.sweeps) numbers.insert(numbers.end(), {a, b});
+    for (const auto& [a, b] : step.inclusions) numbers.insert(numbers.end(), {a, b});
+    fingerprint_ = checksum(bits_of(numbers), fingerprint_);
+  }
+  if (shot_length != kEndless) return;
+  const Round last_rounds = std::max({folding_.tail, model.folding().tail, 1U});
+  endless_lookahead_ = 1;
+  for (Round back = 1; back <= last_rounds; back++)
+    endless_lookahead_ += at(shortest_ - back, shortest_).measurements;
+}
+
+uint64_t ShotSteps::measurements_before(Round round, Round shot_length) const {
+  if (round <= folding_.head) return starts_[round];
+  const uint32_t slot = folding_.slot(round, shot_length);
+  return starts_[slot] + (round - slot) / folding_.period * in_period_;
+}
+
+Round ShotSteps::length_of(uint64_t count) const {
+  const uint64_t least = measurements(shortest_);
+  if (count < least || (count - least) % in_period_ != 0) {
+    throw Error(
+        "a shot can't end after {} measurements: it needs {}, or more in steps of {}. To end it unfinished, "
+        "seal it",
+        count, least, in_period_);
+  }
+  return shortest_ + (count - least) / in_period_ * folding_.period;
+}
+
+}  // namespace seamgrid::device

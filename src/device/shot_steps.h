@@ -1,0 +1,48 @@
+#pragma once
+
+#include "device/step.h"
+#include "model/model.h"
+
+namespace seamgrid::device {
+
+/// A circuit's step for each round of its model, folded as a model's rounds are. Shots of another length than
+/// the circuit's take more or fewer passes of its largest loop.
+class ShotSteps {
+ public:
+  /// Throws `Error` unless the circuit fits the model, and both have shots of this length.
+  ShotSteps(const circuit::Circuit& circuit, const Model& model, Round shot_length);
+
+  const Folding& folding() const { return folding_; }
+  /// By `Folding::slot`.
+  std::span<const Step> slots() const { return slots_; }
+  const Step& at(Round round, Round shot_length) const { return slots_[folding_.slot(round, shot_length)]; }
+  uint32_t lookback() const { return lookback_; }
+  uint32_t sweep_bits() const { return sweep_bits_; }
+  /// Differs for steps that would give other events or observables.
+  uint64_t fingerprint() const { return fingerprint_; }
+
+  /// In a shot that isn't endless.
+  uint64_t measurements(Round shot_length) const { return measurements_before(shot_length, shot_length); }
+  uint64_t measurements_before(Round round, Round shot_length) const;
+  /// A round of an endless shot is none of its last, which have steps or graphs of their own, once this many
+  /// measurements follow its start. 0 for other shots.
+  uint64_t endless_lookahead() const { return endless_lookahead_; }
+  /// The length of an endless shot that ends after so many. Throws `Error` if none does.
+  Round length_of(uint64_t measurements) const;
+
+ private:
+  /// Finds all else from the slots and the folding.
+  void summarise(const Model& model, Round shot_length);
+
+  Folding folding_;
+  std::vector<Step> slots_;
+  uint32_t lookback_ = 0;
+  uint32_t sweep_bits_;
+  uint64_t fingerprint_ = 0;
+  std::vector<uint64_t> starts_{0};  ///< The measurements in all earlier slots, and last the total.
+  uint64_t in_period_ = 0;
+  uint64_t endless_lookahead_ = 0;
+  Round shortest_ = 0;  ///< Of the endless shots.
+};
+
+}  // namespace seamgrid::device

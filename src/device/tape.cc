@@ -1,0 +1,51 @@
+#include "device/tape.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid::device {
+
+Tape::Tape(uint32_t lookback, ByteView recent)
+    : lookback_(lookback), bytes_(lookback / 8 + 24), cursor_(64 + lookback), end_(cursor_) {
+  std::ranges::copy(recent.first(std::min<size_t>(recent.size(), (lookback + 7) / 8)), &bytes_[8]);
+}
+
+void Tape::append(ByteView measurements) {
+  const size_t whole_words = measurements.size() / 64;
+  packed_.resize(whole_words + 1);
+  const std::span packed(reinterpret_cast<uint8_t*>(packed_.data()), 8 * packed_.size());
+  std::array<uint8_t, 64> rest{};  // `pack_bits` would take these one by one.
+  std::ranges::copy(measurements.subspan(64 * whole_words), rest.begin());
+  if (!pack_bits(measurements.first(64 * whole_words), 0, packed.first(8 * whole_words)) ||
+      !pack_bits(rest, 0, packed.last(8)))
+    throw Error("measurements must be 0 or 1, a byte each; are they bit-packed?");
+
+  if (const size_t dead = (cursor_ - lookback_) / 8 - 8; dead >= 4096 && dead >= end_ / 16) {
+    std::memmove(bytes_.data(), &bytes_[dead], end_ / 8 + 1 - dead);
+    cursor_ -= 8 * dead;
+    end_ -= 8 * dead;
+  }
+  bytes_.resize(std::max(bytes_.size(), end_ / 8 + packed.size() + 16));
+  const uint32_t shift = end_ % 8;
+  uint8_t* to = &bytes_[end_ / 8];
+  uint64_t carried = *to & ((1U << shift) - 1);
+  for (const uint64_t bits : packed_) {
+    carried |= bits << shift;
+    std::memcpy(to, &carried, sizeof carried);
+    to += sizeof carried;
+    carried = bits >> 1 >> (63 - shift);
+  }
+  *to = carried;
+  end_ += measurements.size();
+}
+
+Bytes Tape::recent() const {
+  Bytes bits((lookback_ + 7) / 8);
+  for (size_t i = 0; i < bits.size(); i++) bits[i] = word(lookback_ - 8 * i);
+  return bits;
+}
+
+}  // namespace seamgrid::device

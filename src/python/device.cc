@@ -1,0 +1,102 @@
+#include "device/device.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/string_view.h>
+
+#include "python/device.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid {
+namespace {
+
+auto observable_bits(std::vector<uint64_t> Update::*words) {
+  return [words](const Update& update, size_t count) {
+    Bytes bits;
+    append_bits(bits_of(update.*words), std::min(count, 64 * (update.*words).size()), bits);
+    return to_array<bool>(std::move(bits));
+  };
+}
+
+Place place_of(const DevicePosition& position) { return {position.shot, position.measurement}; }
+
+std::optional<Update> read(DeviceStream& self, Seconds timeout) {
+  std::optional<Update> update;
+  wait_for(timeout, [&](Duration time) { return (update = self.read(time)) || self.finished(); });
+  return update;
+}
+
+void save(DeviceStream& self, bool already_raising) {
+  if (!already_raising) {
+    const GilReleased released;
+    return self.save();
+  }
+  wait_without_raising([&] { self.save_or_report(); });
+}
+
+void bind_stream(nb::module_& module) {
+  nb::class_<DeviceOptions>(module, "DeviceOptions")
+      .def(
+          "__init__",
+          [](DeviceOptions* self, Client* client, const StreamName& name,
+             std::optional<std::string_view> rule, bool low_latency) {
+            new (self) DeviceOptions{client, name, rule ? std::optional(parse_rule(*rule)) : std::nullopt,
+                                     low_latency, check_interrupt};
+          },
+          nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg());
+  nb::class_<Update>(module, "Update")
+      .def_prop_ro("shot", [](const Update& self) { return self.extent.first.shot; })
+      .def_prop_ro("round", [](const Update& self) { return self.extent.first.round_in_shot; })
+      .def_prop_ro("rounds", [](const Update& self) { return self.extent.rounds; })
+      .def_prop_ro("sealed", [](const Update& self) { return self.extent.sealed; })
+      .def_ro("failed", &Update::failed)
+      .def_prop_ro("completes_shot", &Update::completes_shot)
+      .def("edges", [](const Update& self) { return to_array(self.detector_pairs()); })
+      .def("final", observable_bits(&Update::final))
+      .def("observables", observable_bits(&Update::observables))
+      .def("prediction", observable_bits(&Update::prediction));
+  nb::class_<DeviceStream>(module, "DeviceStream")
+      .def("position", [](const DeviceStream& self) { return place_of(self.position()); })
+      .def("acknowledged", [](const DeviceStream& self) { return place_of(self.acknowledged()); })
+      .def("read", &read, nb::arg().none())
+      .def("finished", &DeviceStream::finished)
+      .def("descriptor", &DeviceStream::descriptor)
+      .def("confirm", [](DeviceStream& self, const nb::bytes& state) { self.confirm(view_of(state)); })
+      .def("state", [](const DeviceStream& self) { return to_python(self.state()); })
+      .def(
+          "flush",
+          [](DeviceStream& self, Seconds timeout) {
+            return wait_for(timeout, [&](Duration time) { return self.flush(time); });
+          },
+          nb::arg().none())
+      .def(
+          "close",
+          [](DeviceStream& self, Seconds timeout) {
+            return wait_for(timeout, [&](Duration time) { return self.close(time); });
+          },
+          nb::arg().none())
+      .def("seal", &DeviceStream::seal)
+      .def("save", &save, nb::arg("already_raising"));
+}
+
+}  // namespace
+
+void bind_device(nb::module_& module) {
+  bind_stream(module);
+  nb::class_<Device, DeviceStream>(module, "Device")
+      .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>>(), nb::arg(),
+           nb::arg(), nb::arg(), nb::arg().none(), WithoutGil())
+      .def(
+          "append",
+          [](Device& self, const BitArray& bits, const std::optional<BitArray>& sweep_bits,
+             const std::optional<Place>& at, bool ends_shot, bool blocks) {
+            if (bits.ndim() > 1 && bits.size() != 0) self.check_row_width(bits.shape(bits.ndim() - 1));
+            const Measurements piece = piece_of(bits, sweep_bits, at);
+            return append_piece(piece, blocks, [&](Duration time) {
+              return ends_shot ? self.end_shot(piece, time) : self.append_measurements(piece, time);
+            });
+          },
+          nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
+}
+
+}  // namespace seamgrid
