@@ -2,3 +2,20 @@
 
 With three of [five machines](five-machines.md) left, 60 to 360 streams were late together every few seconds. Every replica is needed then, so a stall of any node or link shows.
 `SEAMGRID_STALL_MS` makes each loop and the journal's thread log their long turns and writes, so that a run on separate machines can tell those two apart.
+
+## BBR's pauses
+
+In the last three runs, most spells lasted 0.1 to 0.25 s and struck the streams of one generator or two. Several came again after 10.2 s. Those machines' TCP was BBR,
+which keeps only four packets in flight for 200 ms of every 10 s, to measure the round trip. Four packets of 60 KB in a round trip of 5 to 10 ms are about a link's load, 35 MB/s.
+Three machines have six such links, and need all of them.
+
+`bench/link_dips.py` sends a steady load over one bare connection. One run of 35 s each. The cells list the delays over 25 ms after the first 3 s.
+
+| Packets, load, round trip | BBR | Reno | CUBIC |
+|---|---|---|---|
+| 60 KB, 35 MB/s, 6 ms | None | None | None |
+| 60 KB, 35 MB/s, 8 ms | 46 ms at 11 s, and 47 at 25 | None | None |
+| 1,500 bytes, 8 MB/s, 2 ms | 143 ms at 10 s and at 23, and 144 at 33 | None | None |
+
+Links now choose Reno, which needs no privilege. An earlier run under Reno had shown no gain, but its hosts took up to 42% of a machine.
+The price is a slower recovery from loss on a long, fast path.

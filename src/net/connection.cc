@@ -37,6 +37,14 @@ constexpr int kMostUnsentBytes = 128 << 10;
 
 void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
+/// BBR keeps only four packets in flight for 200 ms of every 10 s, which makes all of a link's streams late.
+/// Reno is the one kind that every user may choose. Call it before connecting or accepting, since BBR's
+/// pacing would outlast it. See journal/stalls.md.
+void avoid_bbr(int socket) {
+  constexpr std::string_view kReno = "reno";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+}
+
 /// Only a caller can try again, so only it gives up early. It may go on hearing the peer while its own bytes
 /// are stuck.
 void tune(int socket, bool is_caller) {
@@ -112,9 +120,8 @@ class TcpConnection final : public Connection,
       if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
     });
     if (!remote_) return begin();
-    lookup_.emplace(due_.get_io_context(), *remote_, then([this](const Lookup::Endpoints& found) {
-                      asio::async_connect(socket_, found, then([this](const tcp::endpoint&) { begin(); }));
-                    }));
+    lookup_.emplace(due_.get_io_context(), *remote_,
+                    then([this](const Lookup::Endpoints& found) { connect(found); }));
   }
 
   void send(ByteView frame) override {
@@ -198,6 +205,21 @@ class TcpConnection final : public Connection,
   template <class Step>
   Then<Step> then(Step step) {
     return {shared_from_this(), std::move(step)};
+  }
+
+  /// To the first that answers.
+  void connect(Lookup::Endpoints untried) {
+    const tcp::endpoint first = untried.at(0);
+    untried.erase(untried.begin());
+    std::error_code ignored;  // Connecting opens it too, and then says why that fails.
+    socket_.close(ignored);
+    socket_.open(first.protocol(), ignored);
+    avoid_bbr(socket_.native_handle());
+    socket_.async_connect(first, [self = shared_from_this(), untried](std::error_code error) {
+      if (self->closed_) return;
+      if (!error) return self->begin();
+      untried.empty() ? self->fail(error.message()) : self->connect(untried);
+    });
   }
 
   void begin() {
@@ -434,6 +456,7 @@ Listener::Listener(asio::io_context& io, const Address& address, TlsContext tls,
     throw Error("can't listen on {}: {}", to_string(address), error.code().message());
   }
   keep_from_children(state_->acceptor.native_handle());
+  avoid_bbr(state_->acceptor.native_handle());
   state_->accept();
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <asio.hpp>
+#include <filesystem>
 
 #include "base/error.h"
 #include "net/frame_queue.h"
@@ -42,6 +43,21 @@ TEST_F(Echo, KeepsFramesWholeAndInOrder) {
   run_until([&] { return received.size() == sent.size(); });
   EXPECT_TRUE(received == sent);
   EXPECT_EQ(client->queued_bytes(), 0);
+}
+
+TEST_F(Echo, BothEndsUseReno) {
+  bool echoed = false;
+  client->start({.on_frame = [&](ByteView) { echoed = true; }});
+  client->send(bytes_of("one"));
+  run_until([&] { return echoed; });
+  std::vector<std::string> kinds;
+  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::array<char, 16> kind{};
+    socklen_t size = kind.size();
+    if (getsockopt(std::stoi(file.path().filename()), IPPROTO_TCP, TCP_CONGESTION, kind.data(), &size) == 0)
+      kinds.emplace_back(kind.data());
+  }
+  EXPECT_THAT(kinds, testing::Contains("reno").Times(3));  // With the listener.
 }
 
 TEST_F(Echo, AnOversizedFrameEndsOnlyItsConnection) {
