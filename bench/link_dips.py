@@ -44,6 +44,7 @@ def main() -> None:
     parser.add_argument("--round_trip_ms", type=float, default=6)
     parser.add_argument("--mtu", type=int, default=60000)
     parser.add_argument("--seconds", type=float, default=35)
+    parser.add_argument("--first_window", type=int, default=1, help="bytes that the receiver makes room for")
     options = parser.parse_args()
     assert len(socket.if_nameindex()) == 1, "it needs a network namespace of its own"
 
@@ -64,6 +65,8 @@ def main() -> None:
         fork(target=send, args=(link, size, start, ticks), daemon=True).start()
         with listener.accept()[0] as accepted, accepted.makefile("rb") as received:
             accepted.settimeout(20)
+            for mark in (options.first_window, 1):
+                accepted.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, mark)
             delays = []
             for tick in range(ticks):
                 received.read(size)

@@ -19,3 +19,12 @@ Three machines have six such links, and need all of them.
 
 Links now choose Reno, which needs no privilege. An earlier run under Reno had shown no gain, but its hosts took up to 42% of a machine.
 The price is a slower recovery from loss on a long, fast path.
+
+## A new link's first seconds
+
+The same script showed what we hadn't looked for. With packets of 60 KB, a new link was late under all three, with no loss: the receiver's window opens slowly on Linux 7.3. Links are new when a job starts and when a machine returns.
+
+| Reno, 35 MB/s, 8 ms: the worst delay in 3 s | Three runs, in turn |
+|---|---|
+| The system's window | 9,662, 2,201 and 1,278 ms |
+| Opened to 1 MiB at once (`--first_window`; chosen) | Under 25 ms in each |

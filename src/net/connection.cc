@@ -34,6 +34,9 @@ constexpr int kProbeSeconds = 10;  // An idle peer that misses three probes is g
 constexpr int kUnacknowledgedMs = 1500;
 /// The system would take megabytes, which on a slow link is many seconds that nothing urgent can pass.
 constexpr int kMostUnsentBytes = 128 << 10;
+/// The system takes seconds to open its window so far, and a busy link is late meanwhile. A low-water mark
+/// that is set and taken back opens it at once. `SO_RCVBUF` is capped far lower, and would stop its growth.
+constexpr int kFirstWindowBytes = 1 << 20;
 
 void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
@@ -51,6 +54,8 @@ void tune(int socket, bool is_caller) {
   keep_from_children(socket);
   for (const auto& [level, option, value] :
        {std::array{int{IPPROTO_TCP}, TCP_NODELAY, 1},
+        {SOL_SOCKET, SO_RCVLOWAT, kFirstWindowBytes},
+        {SOL_SOCKET, SO_RCVLOWAT, 1},
         {SOL_SOCKET, SO_KEEPALIVE, 1},
         {IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds},
         {IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds},
