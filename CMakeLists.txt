@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(seamgrid VERSION 0.2.0 LANGUAGES CXX)
+project(seamgrid VERSION 0.3.0 LANGUAGES CXX)
 
 option(SEAMGRID_TESTS "Define the tests and micro-benchmarks (targets `tests` and `perf`)" ON)
 option(SEAMGRID_PYTHON "Define the Python extension module" OFF)
@@ -12,6 +12,10 @@ include(cmake/module.cmake)
 # In dependency order: a module uses only those before it.
 foreach(module base model circuit rounds decode runtime net system grid noise pool log catalog control protocol node client offline device sweep job sim bench cli)
   add_subdirectory(src/${module})
+endforeach()
+# Only these know it. Jobs outlive upgrades, so src/job may never go by it.
+foreach(target sg_control sg_sweep seamgrid)
+  target_compile_definitions(${target} PRIVATE SEAMGRID_VERSION="${PROJECT_VERSION}")
 endforeach()
 if(SEAMGRID_PYTHON)
   add_subdirectory(src/python)
