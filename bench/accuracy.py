@@ -25,6 +25,7 @@ import pymatching
 import stim
 
 import seamgrid
+from floquet import floquet
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 from variants import (
@@ -75,6 +76,10 @@ CIRCUITS: dict[str, tuple[int, Callable[[], Source]]] = {
         lambda: with_shortcuts(error_model(memory(7, 0.004)), 1e-300),
     ),
     "an X-Z edge of 1e-7, d=7, 0.4%": (400_000, lambda: with_link(error_model(memory(7, 0.004)), 1e-7)),
+    "Floquet, size 9, 0.7%": (30_000, lambda: floquet(9, 4, 0.007, 1)),
+    "Floquet, size 12, 0.8%, checks twice": (20_000, lambda: floquet(12, 4, 0.008, 2)),
+    "Floquet, size 9, 0.5%, checks three times": (30_000, lambda: floquet(9, 4, 0.005, 3)),
+    "Floquet, size 6, 0.2%, checks four times": (70_000, lambda: floquet(6, 4, 0.002, 4)),
 }
 PAIRS: dict[str, Callable[[], Source]] = {
     "Stim": lambda: memory(5, 0.001),

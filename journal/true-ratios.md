@@ -31,7 +31,7 @@ A few analog and regional graphs still took the kernel in the last two columns.
 - **The rule's last resort** already takes wide weights. Its strides, pairing and waiting are in ticks, so it needs a unit too. It wasn't tried.
 - **Union-find that grows continuously** has no unit. With one rate for all clusters it mends both bugs, but is no better than the fit elsewhere. Slowing a cluster of k defects by k gains 4 to 10% by itself.
   Four families' worst graphs were run again with 20,000 shots. One rate made 1.22 to 1.79 times PyMatching's errors, and 1/k made 1.15 to 1.42. No other rate was tried.
-- **Exact matching** (`experiments/exact-matching`) is as quick, and ends the gap. It lost because it is a second algorithm in a union-find service: 570 lines against 260, with ties and
+- **Exact matching** (since reworked for [hubs](hubs.md)) is as quick, and ends the gap. It lost because it is a second algorithm in a union-find service: 570 lines against 260, with ties and
   gaps that only its code can define. The chosen rule is three steps, and a second decoder checks each edge and gap. If that gap ever matters, it is the remedy.
 
 ## The design

@@ -12,4 +12,13 @@ inline void check_cluster_knows_rule(ClusterVersion version, uint8_t rule) {
     throw Error(R"(the cluster takes the rule "ensemble" only once all its nodes are upgraded)");
 }
 
+/// The same for a model of this version.
+inline void check_cluster_knows_model(ClusterVersion version, uint32_t model_version) {
+  if (model_version > 2 && version < (model_version == 3 ? ClusterVersion::k3 : ClusterVersion::k4)) {
+    throw Error(
+        "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
+        model_version);
+  }
+}
+
 }  // namespace seamgrid

@@ -317,11 +317,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_name("user's name", wanted.user);
   check_name("stream's name", wanted.name);
   check_name("model's id", wanted.model_id);
-  if (wanted.rule_version > 2 && catalog.version < ClusterVersion::k3) {
-    throw Error(
-        "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
-        wanted.rule_version);
-  }
+  check_cluster_knows_model(catalog.version, wanted.rule_version);
   check_cluster_knows_rule(catalog.version, wanted.rule);
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;

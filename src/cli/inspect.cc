@@ -34,6 +34,8 @@ void print_window(const Model& model) {
     fmt::print("window       core of {} rounds, buffer of {}\n", core, buffer);
   }
   fmt::print("endless      {}\n", model.allows_length(kEndless) ? "allowed" : "not allowed");
+  if (model.version() == kMatchedVersion)
+    fmt::print("half-passes  by exact matching, not union-find, since most edges end in hubs\n");
 }
 
 void print_grids(const Model& model, uint32_t units) {

@@ -63,7 +63,8 @@ std::optional<RoundsView> FlatShots::flatten(RoundsView shots) {
 }
 
 bool FlatShots::predict(Kernel& kernel, Rule rule, RoundsView shots, std::span<uint64_t> observables) {
-  kernel.start_batch(*reinterpret_cast<const kernel::Tables*>(tables_.view().data()));
+  kernel.start_batch(*reinterpret_cast<const kernel::Tables*>(tables_.view().data()),
+                     model_.model().version());
   if (!kernel.add_window({1, 0, shots.rounds()}, shots) || !kernel.run(model_.half_passes(rule)))
     return false;
   edges_.clear();

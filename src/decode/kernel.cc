@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "decode/kernel/steps.h"
+#include "decode/matching/on_kernel.h"
 
 namespace seamgrid {
 namespace {
@@ -66,7 +67,7 @@ void check_fits_kernel(const Model& model, Round shot_length) {
 Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
-void Kernel::start_batch(const kernel::Tables& tables) {
+void Kernel::start_batch(const kernel::Tables& tables, uint32_t version) {
   // So that one huge window doesn't hold its memory for good. Windows of its size may alternate with others.
   constexpr size_t kHuge = 1 << 24;
   constexpr uint32_t kSmallBatches = 1 << 12;
@@ -74,8 +75,11 @@ void Kernel::start_batch(const kernel::Tables& tables) {
     const StepClock clock = state_->clock;
     state_ = std::make_unique<kernel::State>();
     state_->clock = clock;
+    matcher_.reset();
     largest_batch_ = 0;
   }
+  matches_ = version == kMatchedVersion;
+  if (matches_ && !matcher_) matcher_ = std::make_unique<matching::OnKernel>();
   kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;
 }
@@ -118,7 +122,11 @@ void Kernel::start(const HalfPass& pass) { pass_ = pass; }
 
 Progress Kernel::advance() {
   kernel::State& state = *state_;
-  if (state.parts[index_of(pass_.part)].defects.size != 0) {
+  const bool has_defects = state.parts[index_of(pass_.part)].defects.size != 0;
+  if (has_defects && matches_) {
+    if (!matcher_->run(state, pass_)) return Progress::kStuck;
+    if (observer_) matcher_->set_cells();
+  } else if (has_defects) {
     kernel::start_and_pair(state, pass_);
     kernel::start_growth(state);
     if (!kernel::grow_clusters(state, UINT32_MAX, is_hopeless_)) return Progress::kStuck;

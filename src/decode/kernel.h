@@ -13,6 +13,9 @@ namespace seamgrid {
 namespace kernel {
 struct State;
 }
+namespace matching {
+class OnKernel;
+}
 
 /// Whether the kernel has room for a window of this size. See the limits of docs/internals/kernel.md.
 bool fits_kernel(const KernelModel& model, const Slab& window);
@@ -33,8 +36,9 @@ class Kernel final : public HalfPassRunner {
   ~Kernel() override;
 
   /// `model` must last until the batch's edges are taken.
-  void start_batch(const KernelModel& model) { start_batch(model.kernel_tables()); }
-  void start_batch(const kernel::Tables& tables);
+  void start_batch(const KernelModel& model) { start_batch(model.kernel_tables(), model.model().version()); }
+  /// With kMatchedVersion its half-passes match exactly (decode/matching/).
+  void start_batch(const kernel::Tables& tables, uint32_t version);
   /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its
   /// shot's end, for several whole shots. Returns false, and adds nothing, if the model lacks one of the
   /// detectors. Throws `Error` unless the window `fits_kernel`.
@@ -62,6 +66,8 @@ class Kernel final : public HalfPassRunner {
 
  private:
   std::unique_ptr<kernel::State> state_;
+  std::unique_ptr<matching::OnKernel> matcher_;  ///< Null until a batch matches.
+  bool matches_ = false;
   Observer observer_;
   std::function<bool()> is_hopeless_;  ///< During `run`.
   HalfPass pass_{};

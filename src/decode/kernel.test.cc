@@ -14,6 +14,7 @@
 #include "decode/reference.h"
 #include "decode/slabs.testing.h"
 #include "model/fixtures.testing.h"
+#include "model/hubs.h"
 #include "model/limits.h"
 #include "rounds/sample.testing.h"
 
@@ -167,7 +168,8 @@ class KernelTest : public testing::Test {
 
   /// Some windows of sampled shots of any allowed length, and of arbitrary defects.
   void expect_reference_on_shots(const std::string& dem, int shots, Random& random) {
-    const NoisyModel noisy = compile_noisy_model(dem, "test");
+    NoisyModel noisy = compile_noisy_model(dem, "test");
+    noisy.model = with_version(noisy.model, version);
     const Models models = for_each_set(noisy.model);
     const Folding& folding = noisy.model.folding();
     const kernel::Tables& tables = models[0].kernel_tables();
@@ -192,7 +194,8 @@ class KernelTest : public testing::Test {
 
   Kernel kernel;
   Ensemble ensemble;
-  int ensemble_one_in = 1;  ///< Its reference takes up to a hundred times as long as the others.
+  uint32_t version = kModelVersion;  ///< `expect_reference_on_shots` gives it to every model.
+  int ensemble_one_in = 1;           ///< Its reference takes up to a hundred times as long as the others.
   int comparisons = 0;
   int explained = 0;
   int failed = 0;
@@ -262,6 +265,20 @@ TEST_F(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
     Random random(seed);
     expect_reference_on_shots(hub_dem(20 + 40 * seed, random), 4, random);
   }
+}
+
+TEST_F(KernelTest, MatchesTheReferenceInHalfPassesThatMatch) {
+  version = kMatchedVersion;
+  ensemble_one_in = 7;
+  for (uint64_t seed = 0; seed < 8 && !HasFailure(); seed++) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    for (const std::string& dem :
+         {hub_dem(20 + 40 * seed, random), surface_code_dem({.p_bulk = 0.01}), toric_code_dem(5, 9, 0.02),
+          chains_dem({.heralds = 1, .backers = 2, .delay = 1}, random), random_graph_dem(seed)})
+      expect_reference_on_shots(dem, 4, random);
+  }
+  EXPECT_GT(uniform * packed * stuck, 0);
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "decode/reference/ensemble.h"
 #include "decode/reference/half_pass.h"
+#include "decode/reference/matching.h"
 #include "decode/reference/version1.h"
 
 namespace seamgrid {
@@ -106,8 +107,10 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     const auto weigh = [&](const Link& link) { return guided_weight(graph, link, pass.guides, results); };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
-    auto edges = run_half_pass(graph, weigh, pass.strides(), defects_in(bit_of(pass.part), graph, defects),
-                               check_in, its_reaches);
+    const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
+    auto edges = model.version() == kMatchedVersion
+                     ? match_half_pass(graph, weigh, own, check_in, its_reaches)
+                     : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));
   }

@@ -113,6 +113,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
                     .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
+  for (const Device* device : devices)
+    check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
   plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
   run.room = plan.room(owner, plan.sizes);

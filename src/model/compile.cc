@@ -6,6 +6,7 @@
 #include "model/graph/fold.h"
 #include "model/graph/kinds.h"
 #include "model/graph/round_noise.h"
+#include "model/hubs.h"
 #include "model/limits.h"
 #include "model/windowing.h"
 
@@ -180,7 +181,10 @@ NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Editi
 
 NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {
   try {
-    return compile(text, wanted);
+    NoisyModel compiled = compile(text, wanted);
+    compiled.model = matched_if_mostly_hubs(compiled.model);
+    if (compiled.model.version() == kMatchedVersion) compiled.former_noise = compiled.noise;
+    return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());
   }

@@ -42,7 +42,9 @@ Duration defect_cost(Rule rule) {
 
 Duration defect_cost(const Model& model, Rule rule) {
   constexpr int kReferenceSlowness = 50;
-  return defect_cost(rule) * (model.version() == kModelVersion ? 1 : kReferenceSlowness);
+  constexpr int kMatchingSlowness = 10;
+  if (model.version() == kMatchedVersion) return defect_cost(rule) * kMatchingSlowness;
+  return defect_cost(rule) * (model.suits_kernel() ? 1 : kReferenceSlowness);
 }
 
 Segment usual_segment(const Model& model) {

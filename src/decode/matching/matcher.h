@@ -1,11 +1,11 @@
 #pragma once
 
-#include "flood.h"
+#include "decode/matching/flood.h"
 
-namespace seamgrid::ratios {
+namespace seamgrid::matching {
 
 /// Finds a lightest correction, by Edmonds's blossom algorithm on regions that flood the graph, as in Higgott
-/// and Gidney's sparse blossom (journal/true-ratios.md). One for each thread, for any graph.
+/// and Gidney's sparse blossom (journal/hubs.md). One for each thread, for any graph.
 ///
 /// Each unmatched region is the root of a *tree*, whose levels grow and shrink in turn. A region that
 /// shrinks has one child, which is its match. All regions outside the trees are matched, and stand still.
@@ -13,9 +13,10 @@ namespace seamgrid::ratios {
 /// Streams keep their edges, so which of several lightest corrections it finds must never change.
 class Matcher {
  public:
-  /// Appends the edges of the correction, which are those that occur an odd number of times. False if there
-  /// is none, or if the defects don't rise.
-  bool match(const Graph& graph, std::span<const DetectorIndex> defects, std::vector<EdgeIndex>& edges);
+  /// Names of the correction's edges, which are those that occur an odd number of times, until the next call.
+  /// Nothing if there is no correction, or past a limit of `Flood`.
+  std::optional<std::span<const uint32_t>> match(Graph& graph, InstructionSet instructions,
+                                                 std::span<const Vertex> defects);
   /// As the last match left it.
   const Flood& flood() const { return flood_; }
 
@@ -45,17 +46,18 @@ class Matcher {
   void on_vanishing(RegionId id);
   void shatter(RegionId blossom);
   /// Takes the paths that match all defects of a region but one.
-  void match_within(RegionId region, DetectorIndex spared);
+  void match_within(RegionId region, PlaceId spared);
 
   Flood flood_;
-  std::span<const DetectorIndex> defects_;
+  size_t defects_ = 0;
+  std::vector<uint32_t> edges_;
   std::vector<Region> regions_;
   /// By tree: the head of a list of its regions, and of former ones that stand still for good or in its
   /// blossoms.
   std::vector<RegionId> members_;
   size_t trees_ = 0;
   std::vector<RegionId> cycle_;
-  std::vector<std::pair<RegionId, DetectorIndex>> unopened_;
+  std::vector<std::pair<RegionId, PlaceId>> unopened_;
 };
 
-}  // namespace seamgrid::ratios
+}  // namespace seamgrid::matching

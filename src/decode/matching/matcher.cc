@@ -1,41 +1,42 @@
-#include "matcher.h"
+#include "decode/matching/matcher.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/error.h"
 
-namespace seamgrid::ratios {
+namespace seamgrid::matching {
 
-bool Matcher::match(const Graph& graph, std::span<const DetectorIndex> defects,
-                    std::vector<EdgeIndex>& edges) {
-  if (std::ranges::adjacent_find(defects, std::greater_equal()) != defects.end()) return false;
-  flood_.start(graph, defects);
-  defects_ = defects;
-  trees_ = defects.size();
-  regions_.assign(trees_, {});
-  members_.assign(trees_, kNone);
-  for (RegionId id = 0; id < trees_; id++) add_to_tree(id, id);
+std::optional<std::span<const uint32_t>> Matcher::match(Graph& graph, InstructionSet instructions,
+                                                        std::span<const Vertex> defects) {
+  if (defects.size() >= Flood::kMostRegions) return std::nullopt;
+  trees_ = defects_ = defects.size();
+  regions_.assign(defects_ + 1, {});
+  members_.assign(defects_ + 1, kNone);
+  for (const Link& couple : flood_.start(graph, instructions, defects)) {
+    regions_[couple.from].match = couple;
+    regions_[couple.to].match = couple.reversed();
+    trees_ -= 2;
+  }
+  for (RegionId id = 1; id <= defects_; id++) regions_[id].tree = members_[id] = id;
   while (trees_ != 0) {
     const std::optional<Flood::Event> event = flood_.next_event();
-    if (!event) return false;
-    event->link ? on_meeting(event->region, *event->link) : on_vanishing(event->region);
+    if (!event) return std::nullopt;
+    event->link.to != kNone ? on_meeting(event->region, event->link) : on_vanishing(event->region);
   }
-  for (const DetectorIndex defect : defects) {
+  for (PlaceId defect = 1; defect <= defects_; defect++) {
     const RegionId id = flood_.region_at(defect);
     const Link& match = regions_[id].match;
     if (match.from != defect) continue;
-    if (match.from < match.to) flood_.take(match.path);
-    match_within(id, defect);
+    flood_.take(match.from < match.to ? match.path : kNone);
+    if (id != defect) match_within(id, defect);
   }
-  flood_.append_taken(edges);
-  return true;
+  edges_.clear();
+  flood_.append_taken(edges_);
+  return edges_;
 }
 
-RegionId Matcher::parent_of(RegionId id) const {
-  const DetectorIndex to = towards_root(id).to;
-  return to == kNone ? kNone : flood_.region_at(to);
-}
+RegionId Matcher::parent_of(RegionId id) const { return flood_.region_at(towards_root(id).to); }
 
 void Matcher::add_to_tree(RegionId id, uint32_t tree) {
   regions_[id].tree = tree;
@@ -73,10 +74,8 @@ void Matcher::augment(RegionId id, Link link) {
     link = parent.up.reversed();
     id = flood_.region_at(link.from);
   }
-  for (const int rate : {1, -1}) {  // In this order, so that no alarm is set for an edge between two of them.
-    for (RegionId member = members_[tree]; member != kNone; member = regions_[member].next_in_tree) {
-      if (flood_.rate(member) == rate) flood_.set_rate(member, 0);
-    }
+  for (RegionId member = members_[tree]; member != kNone; member = regions_[member].next_in_tree) {
+    if (flood_.rate(member) != 0) flood_.set_rate(member, 0);
   }
   trees_--;
 }
@@ -115,7 +114,7 @@ void Matcher::form_blossom(const Link& link) {
 }
 
 void Matcher::on_vanishing(RegionId id) {
-  if (id >= defects_.size()) return shatter(id);
+  if (id > defects_) return shatter(id);
   // Its parent and its child now meet at its defect.
   const Region& region = regions_[id];
   form_blossom({region.match.to, region.up.to, flood_.join(region.match.path, region.up.path)});
@@ -151,13 +150,12 @@ void Matcher::shatter(RegionId blossom) {
   }
 }
 
-void Matcher::match_within(RegionId region, DetectorIndex spared) {
+void Matcher::match_within(RegionId region, PlaceId spared) {
   for (unopened_.assign(1, {region, spared}); !unopened_.empty();) {
     const auto [outermost, defect] = unopened_.back();
     unopened_.pop_back();
-    if (outermost < defects_.size()) continue;
-    for (RegionId id = std::ranges::lower_bound(defects_, defect) - defects_.begin(); id != outermost;
-         id = regions_[id].blossom) {
+    if (outermost <= defects_) continue;
+    for (RegionId id = defect; id != outermost; id = regions_[id].blossom) {
       const std::span<const RegionId> cycle = flood_.cycle_of(regions_[id].blossom);
       const size_t own = std::ranges::find(cycle, id) - cycle.begin();
       for (size_t at = own + 1; at < own + cycle.size(); at += 2) {
@@ -170,4 +168,4 @@ void Matcher::match_within(RegionId region, DetectorIndex spared) {
   }
 }
 
-}  // namespace seamgrid::ratios
+}  // namespace seamgrid::matching

@@ -1,0 +1,67 @@
+#include "decode/matching/on_kernel.h"
+
+#include <cstring>
+
+#include "decode/kernel/steps.h"
+
+namespace seamgrid::matching {
+
+static_assert(kMaxWeight <= kHeaviest && kHeaviest < kernel::kNoEdge &&
+              kBoundaryLane == kernel::kBoundaryLane);
+
+bool OnKernel::run(kernel::State& state, const HalfPass& pass) {
+  state_ = &state;
+  kernel::start_weights(state, pass);
+  is_outside_.assign(state.layers, 0);
+  for (const auto [begin, end] : state.outside) std::fill_n(&is_outside_[begin], end - begin, 1);
+  kernel::PartState& part = *state.part;
+  defects_.resize(part.defects.size);
+  for (size_t i = 0; i < defects_.size(); i++) defects_[i] = vertex_at(part.defects.position[i]);
+  // They come in the user's order, which must break no tie.
+  if (!std::ranges::is_sorted(defects_, {}, &Vertex::position))
+    std::ranges::sort(defects_, {}, &Vertex::position);
+  const auto names = matcher_.match(*this, state.tables->instructions, defects_);
+  if (!names) return false;
+
+  uint32_t* const toggles = part.toggles.room(names->size());
+  size_t count = 0;
+  for (const uint32_t name : *names) {
+    const uint32_t lesser = toggles[count] = std::min(name, state.other_name(name));
+    count += 1 - is_outside_[state.tables->by_layer_size.divide(lesser / 16)];
+  }
+  part.toggle_count = count;
+  part.plane = nullptr;
+  return true;
+}
+
+void OnKernel::set_cells() const {
+  kernel::clear_cells(*state_, 0, positions());
+  matcher_.flood().for_each_reach(kMaxWeight, [&](uint32_t position, Length reach) {
+    std::fill_n(state_->cells + position, vertex_at(position).rows, reach);
+  });
+}
+
+Vertex OnKernel::vertex_at(uint32_t position) const {
+  if (is_outside_[state_->tables->by_layer_size.divide(position)] != 0) return {};
+  const kernel::Shape& shape = state_->shape_at(position);
+  return {position - shape.row, shape.rows};
+}
+
+void OnKernel::read(std::span<const uint32_t> positions, Row* rows) {
+  kernel::State& state = *state_;
+  kernel::RowList& list = state.queue;
+  list.reserve(list.size = positions.size());
+  std::copy_n(positions.data(), positions.size(), list.position.data());
+  kernel::weigh_rows(state, list, 0);
+  const kernel::Tables& tables = *state.tables;
+  const kernel::RowColumns columns(list);
+  const uint8_t* const weights = state.weights;
+  if (tables.is_uniform) std::fill_n(columns.shape, list.size, tables.shapes[index_of(state.which_part())]);
+  for (size_t i = 0; i < positions.size(); i++) {
+    rows[i].steps = tables.at<kernel::Shape>(columns.shape[i])->steps.data();
+    std::memcpy(&rows[i].weights, weights + columns.weights[i], sizeof(kernel::Weights));
+    rows[i].weights[kernel::kOwnLane] = kernel::kNoEdge;
+  }
+}
+
+}  // namespace seamgrid::matching

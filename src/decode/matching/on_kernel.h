@@ -1,0 +1,27 @@
+#pragma once
+
+#include "decode/kernel/state.h"
+#include "decode/matching/matcher.h"
+
+namespace seamgrid::matching {
+
+/// A half-pass that matches, on the kernel's batch and with the weights that its step `weigh` gives.
+class OnKernel final : Graph {
+ public:
+  /// Replaces the part's result. False if it fails.
+  bool run(kernel::State& state, const HalfPass& pass);
+  /// Gives the state's cells the reaches that `run` left.
+  void set_cells() const;
+
+ private:
+  size_t positions() const override { return state_->positions(); }
+  Vertex vertex_at(uint32_t position) const override;
+  void read(std::span<const uint32_t> positions, Row* rows) override;
+
+  kernel::State* state_ = nullptr;
+  Matcher matcher_;
+  Bytes is_outside_;  ///< By layer.
+  std::vector<Vertex> defects_;
+};
+
+}  // namespace seamgrid::matching

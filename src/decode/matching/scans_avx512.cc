@@ -1,0 +1,2 @@
+#define SG_LANES_AVX512
+#include "decode/matching/scans.h"

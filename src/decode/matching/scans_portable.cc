@@ -1,0 +1,1 @@
+#include "decode/matching/scans.h"

@@ -1,0 +1,60 @@
+#include "model/hubs.h"
+
+#include <cstring>
+#include <map>
+
+#include "model/stored_form.h"
+
+namespace seamgrid {
+namespace {
+
+std::span<const Edge> present_edges(const RoundKind& kind) { return kind.edges.first(kind.first_absent()); }
+
+/// By detector. `before` is null for a shot's first round.
+std::vector<uint32_t> count_neighbours(const RoundKind* before, const RoundKind& own) {
+  std::vector<uint32_t> counts(own.detectors);
+  for (const Edge& edge : present_edges(own)) {
+    if (edge.far != Far::kBoundary) counts[edge.from]++;
+    if (edge.far == Far::kSameRound) counts[edge.to]++;
+  }
+  for (const Edge& edge : before != nullptr ? present_edges(*before) : std::span<const Edge>()) {
+    if (edge.far == Far::kNextRound) counts[edge.to]++;
+  }
+  return counts;
+}
+
+/// Only the period counts, if there is one, so that the length of the text makes no difference.
+bool is_mostly_hubs(const Model& model) {
+  const auto [head, period, tail] = model.folding();
+  const Round length = period != 0 ? kEndless : head;
+  const Round begin = period != 0 ? head + period : 0;
+  int64_t lead = 0;
+  std::vector<uint32_t> next =
+      count_neighbours(begin != 0 ? &model.kind(begin - 1, length) : nullptr, model.kind(begin, length));
+  for (Round round = begin; round < head + 2 * Round{period}; round++) {
+    const RoundKind& kind = model.kind(round, length);
+    const std::vector<uint32_t> own = next;
+    if (round + 1 != length) next = count_neighbours(&kind, model.kind(round + 1, length));
+    for (const Edge& edge : present_edges(kind)) {
+      if (edge.far == Far::kBoundary) continue;
+      const uint32_t most =
+          std::max(own[edge.from], edge.far == Far::kSameRound ? own[edge.to] : next[edge.to]);
+      lead += most > kMostNeighboursOfNoHub ? 1 : -1;
+    }
+  }
+  return lead > 0;
+}
+
+}  // namespace
+
+Model matched_if_mostly_hubs(const Model& model) {
+  return is_mostly_hubs(model) ? with_version(model, kMatchedVersion).with_former(model) : model;
+}
+
+Model with_version(const Model& model, uint32_t version) {
+  Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
+  std::memcpy(&bytes[offsetof(ModelHeader, version)], &version, sizeof version);
+  return Model::trusted(Blob(std::move(bytes)));
+}
+
+}  // namespace seamgrid
