@@ -33,6 +33,7 @@ struct ControlBackend {
   const CatalogCopy* catalog = nullptr;
   std::function<bool()> follows_catalog;
   std::function<std::set<NodeId>()> down;
+  std::function<void(const ReplaceReplica&)> replace_replica;
 };
 
 /// All that a control plane needs of the world, for one run of its node. `LocalControlMachine` is the real

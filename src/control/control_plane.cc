@@ -105,6 +105,12 @@ class ControlPlane::State {
     };
   }
 
+  void doubt_health() { health_.doubt(); }
+
+  void replace_replica(const ReplaceReplica& wanted) {
+    run(std::bind_front(plan_replacement, wanted), health_.news(), [](auto&&...) {});
+  }
+
   /// The result holds the stream that `subject` names, if there is one afterwards.
   void submit(const Plan& plan, const std::optional<StreamRecord>& subject, Done done) {
     run(plan, health_.news(),
@@ -249,7 +255,8 @@ class ControlPlane::State {
                 },
             .catalog = &copy_,
             .follows_catalog = [this] { return follower_.following(); },
-            .down = [this] { return down_.get(); }};
+            .down = [this] { return down_.get(); },
+            .replace_replica = std::bind_front(&State::replace_replica, this)};
   }
 
   /// Runs `work` on the loop, unless the control plane is destroyed first, or is about to be.
@@ -367,6 +374,10 @@ class ControlPlane::State {
 
   void change(const Caller& caller, const CatalogChange& wanted,
               std::function<void(CatalogResult, const Catalog&)> done) {
+    // The lead that makes a run open goes on to create its streams.
+    if (const auto* const of_job = std::get_if<JobChange>(&wanted);
+        of_job && std::holds_alternative<AdvanceRun>(of_job->step))
+      health_.doubt();
     run(on_behalf_of(caller, plan(wanted)), health_.news(),
         [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
           const Catalog none;
@@ -446,6 +457,7 @@ void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t
     context.near = near;
     plan_creation(wanted, as_of, context, edit, room);
   };
+  if (indexed_catalog().stream(wanted.user, wanted.name) == nullptr) state_->doubt_health();
   state_->submit(State::on_behalf_of(by, plan), wanted, std::move(done));
 }
 
@@ -463,9 +475,7 @@ void ControlPlane::finish_move(StreamId id, uint64_t placement) {
                  std::nullopt, [](const CatalogResult&) {});
 }
 
-void ControlPlane::replace_replica(const ReplaceReplica& wanted) {
-  state_->submit(std::bind_front(plan_replacement, wanted), std::nullopt, [](const CatalogResult&) {});
-}
+void ControlPlane::replace_replica(const ReplaceReplica& wanted) { state_->replace_replica(wanted); }
 
 void ControlPlane::begin_service(NodeId id, Done done) {
   state_->submit([=](const PlanContext&, CatalogEdit& edit) { plan_first_service(id, edit); }, std::nullopt,

@@ -7,13 +7,15 @@ void MemberHealth::ask(std::map<NodeId, Member> nodes, std::function<void(const 
   questions_.push_back({std::move(nodes), std::move(then)});
 }
 
-MemberHealth::News MemberHealth::news() const { return news_at(host_.now()); }
+void MemberHealth::doubt() { ++doubts_; }
 
-MemberHealth::News MemberHealth::news_at(Time time) const {
+MemberHealth::News MemberHealth::news() const { return news_at(host_.now(), doubts_); }
+
+MemberHealth::News MemberHealth::news_at(Time time, uint64_t doubts) const {
   const std::lock_guard lock(mutex_);
   News news;
   for (const auto& [id, verdict] : verdicts_) {
-    if (time - verdict.given > kTrustedFor) continue;
+    if (time - verdict.given > kTrustedFor || (verdict.is_fit && verdict.doubts < doubts)) continue;
     news.asked.insert(id);
     if (!verdict.is_fit) news.unfit.insert(id);
   }
@@ -27,7 +29,8 @@ Duration MemberHealth::step() {
     questions.swap(questions_);
   }
   const Time start = host_.now();
-  const News known = news_at(start);
+  const uint64_t doubts = doubts_;
+  const News known = news_at(start, doubts);
   std::map<NodeId, Member> nodes;
   for (Question& question : questions) nodes.merge(question.nodes);
   std::erase_if(nodes, [&](const auto& node) { return known.asked.contains(node.first); });
@@ -37,10 +40,11 @@ Duration MemberHealth::step() {
     for (const auto& [id, member] : nodes) {
       const auto found = reports.find(id);
       verdicts_[id] = {host_.now(),
-                       found != reports.end() && !found->second.lost_quorum && !found->second.is_full};
+                       found != reports.end() && !found->second.lost_quorum && !found->second.is_full,
+                       doubts};
     }
   }
-  const News news = news_at(start);
+  const News news = news_at(start, doubts);
   for (const Question& question : questions) question.then(news);
   return std::chrono::hours(1);
 }

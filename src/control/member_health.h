@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <set>
@@ -10,7 +11,7 @@
 namespace seamgrid {
 
 /// Which members can take new streams. A node has heartbeats only from its neighbours, so it asks those that
-/// it is about to choose, and trusts their answers for a moment.
+/// it is about to choose, and trusts their answers for a moment, or until the next `doubt`.
 class MemberHealth {
  public:
   static constexpr Duration kTrustedFor = std::chrono::seconds(2);
@@ -32,6 +33,9 @@ class MemberHealth {
 
   // Any thread may call these.
 
+  /// A user has asked for new streams. From now on a node is fit only if it is asked again, so that none gets
+  /// them that had failed before.
+  void doubt();
   News news() const;
   /// A later step calls `then`, with news of these at least.
   void ask(std::map<NodeId, Member> nodes, std::function<void(const News&)> then);
@@ -44,11 +48,13 @@ class MemberHealth {
   struct Verdict {
     Time given;
     bool is_fit = false;
+    uint64_t doubts = 0;  ///< When it was asked.
   };
 
-  News news_at(Time time) const;
+  News news_at(Time time, uint64_t doubts) const;
 
   const Host host_;
+  std::atomic<uint64_t> doubts_ = 0;
   mutable std::mutex mutex_;
   std::vector<Question> questions_;
   std::map<NodeId, Verdict> verdicts_;

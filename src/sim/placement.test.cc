@@ -29,6 +29,19 @@ TEST(Placement, AvoidsACellThatIsSilent) {
   expect_streams_to_avoid(cluster, 12);
 }
 
+TEST(Placement, AvoidsOneThatWasFitAMomentAgo) {
+  Cluster cluster(0, {.nodes = 15, .replicas = 3});
+  cluster.found();
+  std::deque<Client> earlier;
+  for (HostId host = 30; host < 60; host++)
+    earlier.emplace_back(cluster, kFirstClient + host).open({.batch_period = 500ms});
+  cluster.world.run_for(300ms);
+  for (const NodeId id : {12, 13, 14}) cluster.server(id).lose_power();
+  for (Client& client : earlier) client.open({.batch_period = 500ms});
+  const auto runs = [](Client& client) { return client.streams().back().checker.acknowledged().round != 0; };
+  EXPECT_TRUE(cluster.world.run_until(10s, [&] { return std::ranges::all_of(earlier, runs); }));
+}
+
 TEST(Placement, AvoidsCellsThatOnlyClientsReach) {
   Cluster cluster(0, {.nodes = 15, .replicas = 3});
   cluster.found();
