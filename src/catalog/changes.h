@@ -139,6 +139,7 @@ struct ReplaceReplica {
   /// Otherwise the move must make the stream less crowded, so no such move is ever undone by another.
   bool is_dead = true;
   bool sheds = false;  ///< Or no more crowded, if its cell is short of machines.
+  SG_FIELDS(stream, placement, leaving, spare, is_dead, sheds)
 };
 
 /// Each can be repeated without harm. It is answered with the catalog that results.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 
 namespace seamgrid {
@@ -15,15 +14,6 @@ struct PlacementPolicy {
   /// That one node has under way. Each copies a stream's unread rounds, and perhaps its model, beside the
   /// running streams.
   static constexpr size_t kMostMoves = 4;
-
-  /// A node sheds streams while its units are this busy,
-  static constexpr double kLeastLoadToShed = 0.4;
-  /// and it decodes this many times what a node of another cell should. Four that do the work of five don't.
-  static constexpr double kShortBy = 1.3;
-  /// It looks this often, which gives the generators time to follow its last moves.
-  static constexpr std::chrono::seconds kShedEvery{4};
-  /// A stream with less than this part of its work isn't worth a move.
-  static constexpr double kLeastShareToShed = 0.005;
 
   /// A stream that has just opened shows in no reported load, so each counts as this much of a cell.
   static constexpr double kLoadOfStream = 1.0 / 2000;

@@ -30,10 +30,14 @@ bool passes(const Lateness& lateness, const Policy::Bound& bound, const Lateness
 
 }  // namespace
 
-void Crew::set_peers(const std::set<NodeId>& peers) {
+void Crew::set_peers(const std::map<NodeId, size_t>& peers) {
   SG_CHECK(!peers.contains(self_));
   std::erase_if(peers_, [&](const auto& peer) { return !peers.contains(peer.first); });
-  for (const NodeId peer : peers) peers_[peer];
+  size_t most = 0;
+  for (const auto& [node, shared] : peers) most = std::max(most, shared);
+  for (const auto& [node, shared] : peers)
+    peers_[node].is_mate = double(shared) > Policy::kMatesShare * double(most);
+  mates_ = std::ranges::count_if(peers_, [](const auto& peer) { return peer.second.is_mate; });
 }
 
 std::vector<NodeId> Crew::peers() const {
@@ -49,6 +53,7 @@ void Crew::on_vitals(NodeId from, const Vitals& vitals, Time now) {
   Peer& peer = found->second;
   if (!peer.vitals) peer.back_at = now;
   peer.vitals = vitals;
+  if (!peer.is_mate) peer.vitals->capacity *= worth_of(vitals.usual_speed);
   peer.heard_at = now;
   peer.delay = vitals.echo_us ? (now - Time(microseconds(*vitals.echo_us))) / 2 : Duration();
 }
@@ -67,7 +72,8 @@ double Crew::lateness_of(Duration delay, Duration prompt) {
 Duration Crew::link_delay(Time now) const {
   std::vector<Duration> delays;
   for (const auto& [node, peer] : peers_) {
-    if (peer.vitals) delays.push_back(std::max(peer.delay, now - peer.heard_at - 2 * Policy::kBeat));
+    if (peer.vitals && peer.is_mate)
+      delays.push_back(std::max(peer.delay, now - peer.heard_at - 2 * Policy::kBeat));
   }
   std::ranges::sort(delays);
   return delays.empty() ? Duration() : delays[(delays.size() - 1) / 2];
@@ -80,7 +86,8 @@ void Crew::measure(const Sample& sample, Time now) {
   add(lateness_.machine,
       lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
-  add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall, Policy::kPrompt) : 0);
+  add(lateness_.disk, lateness_of(std::min(sample.node.write_time, Policy::kDiskStall), Policy::kPrompt));
+  is_busy_ = sample.node.busy >= Policy::kBusy;
   if (sample.counts && sample.gap > Duration()) {
     measured_for_ = std::min(measured_for_, Policy::kJitterMemory) + sample.gap;
     const double delay_ms =
@@ -112,13 +119,13 @@ std::optional<Lateness> Crew::usual_lateness(Time now, Rank rank) const {
   bool any_is_shunned = health_ == Health::kShunned;
   std::vector<Lateness> working(any_is_shunned ? 0 : 1, lateness_);
   for (const auto& [node, peer] : peers_) {
-    const Vitals* const vitals = present(node, now);
+    const Vitals* const vitals = present_mate(node, now);
     if (vitals == nullptr) continue;
     all.push_back(vitals->lateness);
     any_is_shunned |= vitals->health == Health::kShunned;
     if (vitals->health != Health::kShunned && vitals->work > 0) working.push_back(vitals->lateness);
   }
-  if (2 * all.size() <= peers_.size() + 1) return std::nullopt;
+  if (2 * all.size() <= mates_ + 1) return std::nullopt;
   const auto median = [&](std::vector<Lateness>& some, double Lateness::*part) {
     const auto middle =
         some.begin() + std::ssize(some) / 2 - (rank == Rank::kBetter && some.size() >= 4 ? 1 : 0);
@@ -136,25 +143,25 @@ std::optional<Lateness> Crew::usual_lateness(Time now, Rank rank) const {
 void Crew::compare_speeds(const Sample& sample, Time now) {
   std::vector<double> speeds;
   for (const auto& [node, peer] : peers_) {
-    const Vitals* const vitals = present(node, now);
+    const Vitals* const vitals = present_mate(node, now);
     if (vitals != nullptr && vitals->speed > 0) speeds.push_back(vitals->speed);
   }
-  if (speed_ > 0 || speeds.empty()) speeds.push_back(speed_ > 0 ? speed_ : sample.speed);
+  if (speed_ > 0 || speeds.empty()) speeds.push_back(speed_ > 0 ? speed_ : sample.node.speed);
   std::ranges::sort(speeds);
-  const double usual = speeds[speeds.size() / 2];
+  const double usual = usual_speed_ = speeds[speeds.size() / 2];
   if (!(usual > 0)) return;
   // One that is too idle to tell is taken for usual, by and by.
-  const bool tells = sample.speed > 0;
-  speed_ = std::lerp(tells ? sample.speed : usual, speed_ > 0 ? speed_ : usual,
+  const bool tells = sample.node.speed > 0;
+  speed_ = std::lerp(tells ? sample.node.speed : usual, speed_ > 0 ? speed_ : usual,
                      fading(sample.gap, tells ? Policy::kSpeedMemory : Policy::kVigourReturns));
   const double tolerance = std::log(Policy::kSpeedStep) / (relative_speed_ == 1 ? 1 : 2);
   relative_speed_ = std::abs(std::log(speed_ / usual)) < tolerance ? 1 : speed_ / usual;
 }
 
 Crew::Census Crew::take_census(Time now) const {
-  Census census{.spare = -static_cast<int>((peers_.size() + 1) / 2)};
+  Census census{.spare = -static_cast<int>((mates_ + 1) / 2)};
   for (const auto& [node, peer] : peers_) {
-    const Vitals* const vitals = present(node, now);
+    const Vitals* const vitals = present_mate(node, now);
     if (vitals == nullptr) continue;
     ++census.spare;
     census.stalling += vitals->lateness.machine > Policy::kCalm.plus ? 1 : 0;
@@ -193,7 +200,7 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
   // After two beats it has heard of any other that wants the same place.
   const int extra = is_among_most ? 1 : 0;
   const bool has_place = now >= late_since_ + 2 * Policy::kBeat &&
-                         2 * (census.fit + extra) > std::ssize(peers_) + 1 &&
+                         2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
   if (health_ == Health::kLate && has_place && has_room) {
     health_ = Health::kShunned;
@@ -235,10 +242,22 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   return is_needed || gives_way || has_served;
 }
 
+double Crew::even_share(double own_work, Time now) const {
+  double work = own_work;
+  double capacities = capacity();
+  for (const auto& [node, peer] : peers_) {
+    const Vitals* const vitals = present_mate(node, now);
+    if (vitals == nullptr) continue;
+    work += vitals->work;
+    capacities += vitals->health != Health::kShunned ? vitals->capacity : 0;
+  }
+  return work * capacity() / capacities;
+}
+
 double Crew::least_jitter_ms(Time now) const {
   double least = health_ == Health::kFit ? jitter_ms_ : HUGE_VAL;
   for (const auto& [node, peer] : peers_) {
-    const Vitals* const vitals = present(node, now);
+    const Vitals* const vitals = present_mate(node, now);
     if (vitals != nullptr && vitals->health == Health::kFit && vitals->work > 0)
       least = std::min(least, vitals->jitter_ms);
   }
@@ -258,7 +277,7 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
                 .lateness = lateness_,
                 .sent_us = to_us(now.time_since_epoch()),
                 .record = record_,
-                .capacity = capacity(),
+                .capacity = capacity_to_take(),
                 .speed = speed_,
                 .jitter_ms = jitter_ms_};
   if (const Peer& known = peers_.at(peer); known.vitals)

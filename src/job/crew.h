@@ -9,23 +9,33 @@
 
 namespace seamgrid {
 
+/// See `NodeNews`.
+struct NodeGauges {
+  Duration write_time{};
+  double busy = 0;
+  double speed = 0;
+};
+
 /// The generators with which one shares streams, and how fit its own machine is beside theirs.
 ///
 /// Lateness counts only against the median machine's, so when all are slow none is late. The latest are
 /// shunned, as long as enough fit ones are left, whose streams then do better.
+///
+/// A machine is compared only with its *mates*, who share most of its streams. Another cell has its own load
+/// and its own majorities, and could take few of them.
 class Crew {
  public:
   Crew(NodeId self, Time now) : self_(self), majority_since_(now) {}
 
-  void set_peers(const std::set<NodeId>& peers);
+  /// Each with the number of streams that it shares.
+  void set_peers(const std::map<NodeId, size_t>& peers);
   std::vector<NodeId> peers() const;
   void on_vitals(NodeId from, const Vitals& vitals, Time now);
   void on_down(NodeId node, Time now);
   struct Sample {
     Duration gap;        ///< Since the last tick.
     double streams = 0;  ///< The mean `lateness_of` their delays.
-    bool disk_is_stalled = false;
-    double speed = 0;     ///< See `NodeNews`.
+    NodeGauges node;
     bool is_warm = true;  ///< Its node has caught up, and has its models.
     bool counts = true;   ///< While no run has started, machines load models, and their delays say nothing.
   };
@@ -37,6 +47,19 @@ class Crew {
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
   double capacity() const { return vigour_ * relative_speed_; }
+  /// A machine that seems a little slow keeps its work, but takes no more.
+  double capacity_to_take() const {
+    return usual_speed_ > 0 ? std::min(capacity(), speed_ / usual_speed_) : capacity();
+  }
+  double usual_speed() const { return usual_speed_; }
+  /// What a capacity of 1 is worth here, in a cell with that usual speed.
+  double worth_of(double usual_speed) const {
+    return usual_speed > 0 && usual_speed_ > 0 ? usual_speed / usual_speed_ : 1;
+  }
+  /// What this machine would have, which has `own_work`, if it were even with the mates that aren't shunned.
+  double even_share(double own_work, Time now) const;
+  /// Whether its units have so much to do that less would be felt.
+  bool is_busy() const { return is_busy_; }
   double jitter_ms() const { return jitter_ms_; }
   /// Of the machines that have streams and are fit. Infinite if there is none.
   double least_jitter_ms(Time now) const;
@@ -59,6 +82,7 @@ class Crew {
   struct Peer {
     std::optional<Vitals> vitals;  ///< Set while its link is up, from its first beat on.
     Time heard_at;
+    bool is_mate = false;
     Duration delay{};  ///< One way, at its last beat.
     /// A generator that starts again has forgotten its relapses, so the others count its ends.
     Duration probation{};
@@ -67,11 +91,14 @@ class Crew {
 
   enum class Rank : uint8_t { kMedian, kBetter /* by one place */ };
 
-  /// To the nearer half of the peers.
+  const Vitals* present_mate(NodeId peer, Time now) const {
+    return peers_.at(peer).is_mate ? present(peer, now) : nullptr;
+  }
+  /// To the nearer half of the mates.
   Duration link_delay(Time now) const;
   /// Of the machines that are present. Nothing unless those are a majority.
   std::optional<Lateness> usual_lateness(Time now, Rank rank = Rank::kMedian) const;
-  /// Of the peers that are present.
+  /// Of the mates that are present.
   struct Census {
     int spare = 0;  ///< With this machine, beyond a majority.
     int fit = 0;
@@ -93,7 +120,9 @@ class Crew {
 
   const NodeId self_;
   std::map<NodeId, Peer> peers_;  ///< Invariant: without `self_`.
+  size_t mates_ = 0;
   Lateness lateness_;
+  bool is_busy_ = false;
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
   bool is_to_blame_ = false;
@@ -109,7 +138,8 @@ class Crew {
   Time all_needed_at_;
   Duration all_needed_for_{};
   double speed_ = 0;           ///< 0 until it is known.
-  double relative_speed_ = 1;  ///< To the median machine's.
+  double usual_speed_ = 0;     ///< The median machine's.
+  double relative_speed_ = 1;  ///< To that.
   double vigour_ = 1;          ///< The part of the work that its speed suggests that it can bear.
 };
 

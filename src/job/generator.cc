@@ -18,6 +18,7 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
       machine_(machine),
       links_(loop_, machine.network(), setup.cluster, own_member(setup),
              std::bind_front(&JobGenerator::on_node_news, this)),
+      taker_(self_, setup.replicas, loop_, links_),
       follower_(self_, loop_, links_,
                 {.report = [this](const Visit& visit) { return report(visit); },
                  .on_lease =

@@ -82,7 +82,7 @@ class JobGenerator {
   std::map<RunTag, Run> runs_;  ///< Invariant: the active runs of `catalog_`, as in `loader_`.
   RunLoader loader_{machine_};
   RunStarts starts_{self_, loop_, links_};
-  StreamTaker taker_{self_, loop_, links_};
+  StreamTaker taker_;
   Follower follower_;
   Election election_;
   const std::unique_ptr<Timer> timer_;

@@ -9,9 +9,6 @@ namespace {
 
 using Policy = TakeoverPolicy;
 
-/// Given one machine's load with a stream, and the other's with it.
-bool evens_out(double from, double to) { return to < (1 - Policy::kSlack) * from; }
-
 }  // namespace
 
 HandOvers::Move* HandOvers::find(Moves& moves, StreamId stream, NodeId peer, Stage stage) {
@@ -22,12 +19,11 @@ HandOvers::Move* HandOvers::find(Moves& moves, StreamId stream, NodeId peer, Sta
 
 void HandOvers::on_mail(NodeId from, const StreamOffer& offer, Time now) {
   const KnownStream* const stream = streams_.find(offer.stream);
-  const bool takes =
-      stream != nullptr && stream->may_be_taken() && !stream->is_cold && crew_.health() == Health::kFit &&
-      (!offer.load ||
-       (now >= next_welcome_ && evens_out(*offer.load, (work() + stream->work) / crew_.capacity())));
+  const bool takes = stream != nullptr && stream->may_be_taken() && !stream->is_cold &&
+                     crew_.health() == Health::kFit &&
+                     (!offer.most_work || (now >= next_welcome_ && work() + stream->work < *offer.most_work));
   if (!takes) return send_(from, OfferAnswer{offer.stream, false});
-  if (offer.load) next_welcome_ = now + Policy::kOfferEvery / 2;
+  if (offer.most_work) next_welcome_ = now + Policy::kOfferEvery / 2;
   // It outlasts the other side's, which therefore stops no stream in vain.
   incoming_[offer.stream] = {from, now + 2 * Policy::kOfferLifetime};
   stream->share->prepare(stream->record);
@@ -106,15 +102,21 @@ void HandOvers::end_failed(Time now) {
 
 double HandOvers::work() const {
   double sum = 0;
-  for (const KnownStream* const stream : streams_.held) sum += stream->work;
-  for (const auto& [id, move] : outgoing_) sum -= streams_.all.at(id).spell ? streams_.all.at(id).work : 0;
+  for (const KnownStream* const stream : streams_.held)
+    sum += is_leaving(stream->record.id) ? 0 : stream->work;
   for (const auto& [id, move] : incoming_) sum += streams_.all.at(id).spell ? 0 : streams_.all.at(id).work;
+  for (const auto& [id, promise] : streams_.expected) sum += incoming_.contains(id) ? 0 : promise.work;
   return sum;
+}
+
+double HandOvers::most_load_elsewhere(double own_work) const {
+  return own_work / crew_.capacity() * (1 - (crew_.is_busy() ? Policy::kSlackWhenBusy : Policy::kSlack));
 }
 
 void HandOvers::make_offers(Time now) {
   const auto must_go = [&](const KnownStream& stream) {
-    return crew_.health() == Health::kShunned || !stream.is_placed;
+    return crew_.health() == Health::kShunned || !stream.is_placed ||
+           streams_.promised.contains(stream.record.id);
   };
   const bool is_due = now >= next_offer_;
   if (is_due) next_offer_ = now + Policy::kOfferEvery - Policy::kTick;
@@ -123,7 +125,7 @@ void HandOvers::make_offers(Time now) {
   const bool is_uneven = std::ranges::any_of(crew_.peers(), [&](NodeId node) {
     const Vitals* const vitals = crew_.present(node, now);
     return vitals != nullptr && vitals->health == Health::kFit &&
-           evens_out(own / crew_.capacity(), vitals->work / vitals->capacity);
+           vitals->work / vitals->capacity < most_load_elsewhere(own);
   });
   const double least_jitter = crew_.least_jitter_ms(now);
   const auto seeks_calm = [&](const KnownStream& stream) {
@@ -155,7 +157,10 @@ void HandOvers::make_offers(Time now) {
     if (outgoing_.size() >= Policy::kOffersAtOnce) break;
     if (!must_go(*stream) && !may_go(*stream)) continue;
     std::optional<std::tuple<bool, double, NodeId>> best;
+    const auto promise = streams_.promised.find(stream->record.id);
+    const bool is_promised = promise != streams_.promised.end();
     for (const NodeId node : stream->record.replicas) {
+      if (is_promised && node != promise->second.peer) continue;
       if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
       const Vitals& vitals = *crew_.present(node, now);
       const std::tuple rank(stream->is_fragile && vitals.jitter_ms > Policy::kSteady.at(least_jitter),
@@ -165,13 +170,14 @@ void HandOvers::make_offers(Time now) {
     if (!best) continue;
     const auto [is_risky, load_there, successor] = *best;
     // Other streams then come back in its place.
-    const double load = own / crew_.capacity() * (seeks_calm(*stream) ? 2 : 1);
-    if (!must_go(*stream) && (is_risky || !evens_out(load, load_there))) continue;
+    const double most_load = most_load_elsewhere(own) * (seeks_calm(*stream) ? 2 : 1);
+    if (!must_go(*stream) && (is_risky || load_there >= most_load)) continue;
     const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
-    send_(successor, StreamOffer{stream->record.id, is_paced ? std::optional(load) : std::nullopt});
+    const double most_work = most_load * crew_.present(successor, now)->capacity;
+    send_(successor, StreamOffer{stream->record.id, is_paced ? std::optional(most_work) : std::nullopt});
     outgoing_[stream->record.id] = {successor, now + Policy::kOfferLifetime};
     offered[successor] += stream->work;
-    own -= stream->work;
+    own -= is_promised ? 0 : stream->work;
     stream->moved_at = now;
   }
 }

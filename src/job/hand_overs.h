@@ -31,6 +31,15 @@ struct KnownStreams {
   std::vector<KnownStream*> held;  ///< Invariant: exactly those with a spell.
   bool have_new_claims = false;    ///< `held` or its heirs have changed since the last beat.
 
+  /// A stream that is to go to another cell, once that has a replica. Its work counts there already.
+  struct Promise {
+    NodeId peer = 0;
+    double work = 0;
+    Time deadline;
+  };
+  std::map<StreamId, Promise> promised;  ///< To stand-ins.
+  std::map<StreamId, Promise> expected;  ///< As a stand-in.
+
   KnownStream* find(StreamId id) {
     const auto found = all.find(id);
     return found != all.end() ? &found->second : nullptr;
@@ -42,6 +51,7 @@ struct KnownStreams {
     stream.has_moved = stream.has_started;
     stream.heir.reset();
     held.push_back(&stream);
+    expected.erase(stream.record.id);
     have_new_claims = true;
   }
 };
@@ -74,6 +84,12 @@ class HandOvers {
   void review(Time now);
   /// That this generator will have when those under way are over.
   double work() const;
+  /// The most work for its capacity that another may have with a stream of this one's, if the move is to even
+  /// them out.
+  double most_load_elsewhere(double own_work) const;
+  bool is_leaving(StreamId stream) const {
+    return outgoing_.contains(stream) || streams_.promised.contains(stream);
+  }
 
  private:
   enum class Stage : uint8_t { kOffered, kAccepted, kStopped };

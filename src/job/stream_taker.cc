@@ -1,17 +1,20 @@
 #include "job/stream_taker.h"
 
+#include "job/host/messages.h"
 #include "job/takeover_policy.h"
 
 namespace seamgrid {
 
 using Topic = GeneratorLinks::Topic;
 
-StreamTaker::StreamTaker(NodeId self, Loop& loop, GeneratorLinks& links)
+StreamTaker::StreamTaker(NodeId self, uint32_t replicas, Loop& loop, GeneratorLinks& links)
     : self_(self),
+      cell_size_(replicas),
       loop_(loop),
       links_(links),
       takeover_(
           self, [&links](NodeId to, const TakeoverMail& mail) { links.send(Topic::kStreams, to, mail); },
+          [&links, self](const ReplaceReplica& move) { links.send(Topic::kHost, self, ToHost(move)); },
           loop.now()),
       timer_(loop.make_timer([this] { tick(); })) {
   const auto on_mail = [this](NodeId from, ByteView mail) {
@@ -29,6 +32,7 @@ void StreamTaker::follow(std::shared_ptr<const JobCatalog> catalog, std::map<Run
     if (catalog->stream_counts.contains(run)) continue;
     std::erase_if(replicas_, [run = run](const auto& each) { return each.second.run == run; });
   }
+  if (catalog->members != catalog_->members) takeover_.set_cells(Cells(catalog->members, cell_size_));
   catalog_ = std::move(catalog);
   ready_ = std::move(ready);
   std::map<RunTag, Takeover::Run> runs;
@@ -47,13 +51,12 @@ void StreamTaker::follow(std::shared_ptr<const JobCatalog> catalog, std::map<Run
   const Time now = loop_.now();
   takeover_.follow(catalog_->streams, runs, now);
   for (const auto& [stream, replica] : replicas_) tell(stream, replica, now);
-  const std::vector<NodeId> peers = takeover_.peers();
-  links_.keep(Topic::kStreams, {peers.begin(), peers.end()});
+  links_.keep(Topic::kStreams, takeover_.peers());
 }
 
 void StreamTaker::on_news(const NodeNews& news) {
   const Time now = loop_.now();
-  takeover_.on_node(news.is_stalled, news.speed);
+  takeover_.on_node({from_seconds(news.write_s), news.busy, news.speed});
   for (const StreamNews& stream : news.streams) {
     tell(stream.id,
          replicas_[stream.id] = {stream.run, stream.committed, stream.cursor.done,

@@ -8,7 +8,8 @@ namespace seamgrid {
 /// Runs a generator's `Takeover` on its loop. It speaks to its like under `Topic::kStreams`.
 class StreamTaker {
  public:
-  StreamTaker(NodeId self, Loop& loop, GeneratorLinks& links);
+  /// `replicas` is as in the cluster file.
+  StreamTaker(NodeId self, uint32_t replicas, Loop& loop, GeneratorLinks& links);
 
   /// `ready` are the runs whose streams it may take. Call it when either changes, and before a share goes.
   void follow(std::shared_ptr<const JobCatalog> catalog, std::map<RunTag, Share*> ready);
@@ -31,6 +32,7 @@ class StreamTaker {
   void tick();
 
   const NodeId self_;
+  const uint32_t cell_size_;
   Loop& loop_;
   GeneratorLinks& links_;
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();

@@ -18,8 +18,13 @@ using std::chrono::milliseconds;
 
 }  // namespace
 
-Takeover::Takeover(NodeId self, SendTakeoverMail send, Time now)
-    : self_(self), send_(std::move(send)), crew_(self, now), ticked_at_(now), called_at_(now) {}
+Takeover::Takeover(NodeId self, SendTakeoverMail send, Shedding::MoveReplica move, Time now)
+    : self_(self),
+      send_(std::move(send)),
+      crew_(self, now),
+      shedding_(self, streams_, crew_, hand_overs_, send_, std::move(move)),
+      ticked_at_(now),
+      called_at_(now) {}
 
 Time Takeover::awake(Time now) {
   SG_CHECK(now >= called_at_);
@@ -48,7 +53,7 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
   });
   uint64_t window_bytes = 0;
   for (const auto& [id, stream] : streams_.all) window_bytes += stream.record.reserved_bytes;
-  std::set<NodeId> peers;
+  std::map<NodeId, size_t> peers;
   streams_.held.clear();
   for (auto& [id, stream] : streams_.all) {
     FollowedRun& run = runs_.at(stream.record.job_run);
@@ -60,7 +65,7 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
     stream.work = microcores != 0 ? microcores / 1e6 : Policy::kUnknownWork;
     if (stream.spell) streams_.held.push_back(&stream);
     if (std::exchange(stream.has_started, run.has_started) != run.has_started) stream.moved_at = now;
-    peers.insert(stream.record.replicas.begin(), stream.record.replicas.end());
+    for (const NodeId node : stream.record.replicas) ++peers[node];
     run.streams.resize(std::max<size_t>(run.streams.size(), index + size_t{1}));
     run.streams[index] = &stream;
   }
@@ -70,12 +75,18 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
     set_claims(node, peers.contains(node) ? peer.claims : std::vector<Claim>(), std::nullopt);
   }
   std::erase_if(peers_, [&](const auto& peer) { return !peers.contains(peer.first); });
-  for (const NodeId node : peers) peers_[node];
+  for (const auto& [node, shared] : peers) peers_[node];
   crew_.set_peers(peers);
   streams_.have_new_claims = true;
   look_at_shares();
   hand_overs_.review(now);
   SG_CHECK(watches_.size() == streams_.all.size());
+}
+
+std::set<NodeId> Takeover::peers() const {
+  std::set<NodeId> nodes(shedding_.stand_ins().begin(), shedding_.stand_ins().end());
+  for (const auto& [node, peer] : peers_) nodes.insert(node);
+  return nodes;
 }
 
 void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
@@ -96,12 +107,15 @@ void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
 
 void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
   now = awake(now);
-  std::visit(Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
-                        [&](const SpareBaton& spare) {
-                          if (watches_.contains(spare.stream)) watches_.at(spare.stream).baton = spare.state;
-                        },
-                        [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
-             mail);
+  std::visit(
+      Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
+                 [&](const SpareBaton& spare) {
+                   if (watches_.contains(spare.stream)) watches_.at(spare.stream).baton = spare.state;
+                 },
+                 [&](const RoomRequest& request) { shedding_.on_mail(from, request, ready_runs(), now); },
+                 [&](const RoomAnswer& answer) { shedding_.on_mail(from, answer, now); },
+                 [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
+      mail);
 }
 
 void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
@@ -221,7 +235,7 @@ void Takeover::tick(Time now) {
   const Health before = crew_.health();
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
   const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
-  crew_.measure({gap, streams_lateness_, disk_is_stalled_, speed_, is_warm, has_started}, now);
+  crew_.measure({gap, streams_lateness_, gauges_, is_warm, has_started}, now);
   if (crew_.health() != before) spdlog::info("this machine is {}", crew_.describe(now));
   bool beats = now >= next_beat_;
   for (auto& [node, peer] : peers_) {
@@ -235,6 +249,7 @@ void Takeover::tick(Time now) {
   look_at_shares();
   beats |= consider_doubtful(now);
   hand_overs_.review(now);
+  shedding_.review(now);
   if (now >= next_heirs_) name_heirs(now);
   if (beats) send_beats(now);
 }
@@ -375,6 +390,14 @@ void Takeover::make_claims() {
   }
 }
 
+std::vector<RunTag> Takeover::ready_runs() const {
+  std::vector<RunTag> ready;
+  for (const auto& [tag, run] : runs_) {
+    if (run.share != nullptr) ready.push_back(tag);
+  }
+  return ready;
+}
+
 void Takeover::send_beats(Time now) {
   next_beat_ = now + Policy::kBeat - Policy::kTick / 2;
   if (std::exchange(streams_.have_new_claims, false)) make_claims();
@@ -398,9 +421,7 @@ void Takeover::send_beats(Time now) {
     if (peer.beat.known_sum != peer.own_sum) beat.claims = peer.own_claims;
     beat.vitals = crew_.vitals_for(node, now);
     beat.vitals.work = work;
-    for (const auto& [tag, run] : runs_) {
-      if (run.share != nullptr) beat.vitals.ready.push_back(tag);
-    }
+    beat.vitals.ready = ready_runs();
     send_(node, std::move(beat));
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/hand_overs.h"
+#include "job/shedding.h"
 
 namespace seamgrid {
 
@@ -22,14 +22,15 @@ class Takeover {
     bool has_started = false;
   };
 
-  Takeover(NodeId self, SendTakeoverMail send, Time now);
+  Takeover(NodeId self, SendTakeoverMail send, Shedding::MoveReplica move, Time now);
   Takeover(const Takeover&) = delete;
   Takeover& operator=(const Takeover&) = delete;
 
   /// The streams of those runs that are placed on this node. The shares must last until the next call.
   void follow(const std::vector<StreamRecord>& streams, const std::map<RunTag, Run>& runs, Time now);
   /// The generators that it must have links to.
-  std::vector<NodeId> peers() const { return crew_.peers(); }
+  std::set<NodeId> peers() const;
+  void set_cells(Cells cells) { shedding_.set_cells(std::move(cells)); }
 
   /// What this node's replica of a stream has.
   struct Replica {
@@ -39,10 +40,7 @@ class Takeover {
     bool is_cold = false;
   };
   void on_replica(StreamId stream, const Replica& replica, Time now);
-  /// See `NodeNews`.
-  void on_node(bool disk_is_stalled, double speed) {
-    std::tie(disk_is_stalled_, speed_) = std::pair(disk_is_stalled, speed);
-  }
+  void on_node(const NodeGauges& gauges) { gauges_ = gauges; }
   void on_mail(NodeId from, const TakeoverMail& mail, Time now);
   /// The link to that generator has closed.
   void on_down(NodeId node, Time now);
@@ -97,6 +95,7 @@ class Takeover {
   std::pair<double, size_t> look_at(FollowedRun& run);
   void name_heirs(Time now);
   void make_claims();
+  std::vector<RunTag> ready_runs() const;
   void send_beats(Time now);
 
   const NodeId self_;
@@ -110,9 +109,9 @@ class Takeover {
   size_t cold_ = 0;  ///< Of `streams_`.
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
+  Shedding shedding_;
   double streams_lateness_ = 0;  ///< At the last look.
-  bool disk_is_stalled_ = false;
-  double speed_ = 0;
+  NodeGauges gauges_;
 
   Time ticked_at_;
   Time called_at_;

@@ -91,7 +91,7 @@ class Crews {
 
   void start(NodeId id) {
     Machine& machine = machines[id];
-    machine.takeover.emplace(id, std::bind_front(&Crews::send, this, id), loop.now());
+    machine.takeover.emplace(id, std::bind_front(&Crews::send, this, id), nullptr, loop.now());
     follow(id);
     for (const StreamRecord& stream : streams)
       machine.takeover->on_replica(stream.id, {.unused = 1h}, loop.now());
@@ -286,7 +286,7 @@ TEST_F(FiveMachines, GiveItNothingUntilItsNodeIsWarm) {
 
 TEST_F(FiveMachines, GiveHalfTheWorkToThoseThatAreHalfAsFast) {
   for (Machine& machine : machines)
-    machine.takeover->on_node(false, (machine.id < 2 ? 5e6 : 1e7) * (1 + 0.03 * machine.id));
+    machine.takeover->on_node({.speed = (machine.id < 2 ? 5e6 : 1e7) * (1 + 0.03 * machine.id)});
   run_for(40s);
   for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id) / (id < 2 ? 0.625 : 1.25), 1, 0.25);
   EXPECT_EQ(moves_in(60s), 0);

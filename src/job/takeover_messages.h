@@ -43,7 +43,8 @@ struct Vitals {
   double capacity = 1;  ///< Machines get work in proportion to this.
   double speed = 0;     ///< See `NodeNews`.
   double jitter_ms = 0;
-  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms)
+  double usual_speed = 0;  ///< In its cell, which `capacity` goes by.
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms, usual_speed)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };
@@ -84,9 +85,9 @@ struct SpareBaton {
 
 struct StreamOffer {
   StreamId stream = 0;
-  /// The sender's work over its capacity, if the offer is only to even that out.
-  std::optional<double> load;
-  SG_FIELDS(stream, load)
+  /// If the offer is only to even out the work: the most that the receiver may have with it.
+  std::optional<double> most_work;
+  SG_FIELDS(stream, most_work)
 };
 
 struct OfferAnswer {
@@ -107,6 +108,27 @@ struct Baton {
   SG_FIELDS(stream, state)
 };
 
-using TakeoverMail = std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton, SpareBaton>;
+// Before a stream can be handed to another cell, these two find a machine that has room.
+
+struct RoomRequest {
+  struct Choice {
+    StreamId stream = 0;
+    RunTag run = 0;
+    double work = 0;
+    SG_FIELDS(stream, run, work)
+  };
+  std::vector<Choice> choices;  ///< The largest first. A request without any keeps the way back open.
+  double most_load = 0;         ///< That the receiver may have with one of them.
+  double usual_speed = 0;       ///< As in `Vitals`.
+  SG_FIELDS(choices, most_load, usual_speed)
+};
+
+struct RoomAnswer {
+  std::optional<StreamId> stream;  ///< That the sender now counts as its work.
+  SG_FIELDS(stream)
+};
+
+using TakeoverMail =
+    std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton, SpareBaton, RoomRequest, RoomAnswer>;
 
 }  // namespace seamgrid

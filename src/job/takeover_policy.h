@@ -45,6 +45,8 @@ struct TakeoverPolicy {
   static constexpr Duration kPromptCommit = Ms(20);
   static constexpr Duration kLongestDelay = Ms(2000);
   static constexpr Duration kLatenessMemory = Ms(2000);
+  /// A peer is a mate if it shares more than this part of as many streams as any does.
+  static constexpr double kMatesShare = 1.0 / 3;
   /// A bound on a machine's lateness, given the median machine's.
   struct Bound {
     double times;
@@ -55,7 +57,8 @@ struct TakeoverPolicy {
   static constexpr Bound kLate{2, 0.06};
   /// One that stalls for 40 ms once a second stays above this.
   static constexpr Bound kCalm{1.5, 0.025};
-  /// A node says only whether a write has taken this long. A fifth of the time passes the bound.
+  /// A longer write counts no more. A fifth of the time in those passes the bound, as do steady ones of 16
+  /// ms.
   static constexpr Duration kDiskStall = Ms(100);
   static constexpr Bound kSlowDisk{2, 0.6};
   /// While the usual stream is later than this, the others have no room for a late machine's streams.
@@ -99,6 +102,10 @@ struct TakeoverPolicy {
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
   static constexpr double kSlack = 0.15;
+  /// Once its units are this busy, the fullest machine limits the load that all can hold, and the slack is
+  /// less.
+  static constexpr double kBusy = 0.4;
+  static constexpr double kSlackWhenBusy = 0.06;
   /// A stream with less than this part of its machine's work is small.
   static constexpr double kSmallShare = 0.01;
   /// To even out the work, a generator offers one stream this often, and takes one twice as often.
@@ -117,6 +124,18 @@ struct TakeoverPolicy {
   /// In cores. A stream without a clock takes what is left.
   static constexpr double kUnknownWork = 0.1;
 
+  // Shedding to other cells.
+
+  /// A generator asks one of its stand-ins this often.
+  static constexpr Duration kAskEvery = Ms(200);
+  /// For the catalog's change, the copy of the stream and its model, and the hand-over.
+  static constexpr Duration kPromiseLifetime = Ms(20'000);
+  /// A stream with less than this part of its machine's work isn't worth all that.
+  static constexpr double kLeastShareToShed = 0.005;
+  /// Each stream that it names has at most this part of the last one's work.
+  static constexpr double kChoiceStep = 0.75;
+
+  static_assert(kSlackWhenBusy < kSlack && kOfferLifetime < kPromiseLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");

@@ -17,11 +17,16 @@ constexpr Duration kLongestLag = 1s;
 
 }  // namespace
 
-void Health::tick() {
+void Health::look_at_disk() {
   const Journal& journal = store_.journal();
-  if (progress_seen_ && journal.is_writing() && journal.synced_frame() == synced_frame_) return;
-  progress_seen_ = host_.now();
-  synced_frame_ = journal.synced_frame();
+  const bool has_synced = std::exchange(synced_frame_, journal.synced_frame()) != journal.synced_frame();
+  if (!journal.is_writing()) {
+    last_write_ = {};
+    writing_since_.reset();
+  } else if (has_synced || !writing_since_) {
+    last_write_ = writing_for();
+    writing_since_ = host_.now();
+  }
 }
 
 uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
@@ -46,11 +51,11 @@ bool Health::is_catching_up(const Replica& replica) const {
          (replica.commit() < commit && now - since > kLongestLag);
 }
 
-bool Health::is_stalled() const {
-  return store_.backlogged() || (progress_seen_ && host_.now() - *progress_seen_ > kStalledAfter);
-}
+bool Health::is_stalled() const { return store_.backlogged() || writing_for() > kStalledAfter; }
 
-bool Health::is_disk_stuck() const { return progress_seen_ && host_.now() - *progress_seen_ > kLongestSync; }
+Duration Health::write_time() const { return std::max(last_write_, writing_for()); }
+
+bool Health::is_disk_stuck() const { return writing_for() > kLongestSync; }
 
 std::string Health::trouble() const {
   if (store_.backlogged() || is_disk_stuck()) return "its disk is full or too slow";

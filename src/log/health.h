@@ -12,16 +12,19 @@ class Health {
          const Mender& mender)
       : self_(self), store_(store), host_(host), peers_(peers), repair_(repair), mender_(mender) {}
 
-  void tick();
+  /// Call it at each tick, and after each write.
+  void look_at_disk();
   uint32_t streams_catching_up(const std::vector<NodeId>& members, std::span<const StreamId> streams) const;
   /// Empty, or why the disk can't do its part.
   std::string trouble() const;
   bool is_stalled() const;
+  Duration write_time() const;
   /// For seconds, as a full disk is.
   bool is_disk_stuck() const;
 
  private:
   bool is_catching_up(const Replica& replica) const;
+  Duration writing_for() const { return writing_since_ ? host_.now() - *writing_since_ : Duration(); }
 
   const NodeId self_;
   Store& store_;
@@ -29,9 +32,10 @@ class Health {
   const Peers& peers_;
   const Repair& repair_;
   const Mender& mender_;
-  // The last tick at which the disk was idle or had got further, and how far that was.
-  std::optional<Time> progress_seen_;
+  // As of the last look.
   uint64_t synced_frame_ = 0;
+  std::optional<Time> writing_since_;  ///< The first look that found the next frame under way.
+  Duration last_write_{};              ///< 0 if the disk has been idle since.
 };
 
 }  // namespace seamgrid::roundlog

@@ -222,7 +222,7 @@ class Service::State {
     if (!std::exchange(started, true)) {
       for (auto& [id, replica] : store.replicas()) placer.take_up(replica);
     }
-    health.tick();
+    health.look_at_disk();
     peers.tick();
     if (is_deaf()) return;
     repair.tick();
@@ -282,6 +282,7 @@ class Service::State {
 
  private:
   void after_disk() {
+    health.look_at_disk();
     reclaimer.step();
     end_turn();
   }
@@ -497,6 +498,7 @@ ServiceStatus Service::status(std::span<const StreamId> counted) const {
 const FailureDetector& Service::detector() const { return state_->peers.detector(); }
 
 bool Service::is_stalled() const { return state_->health.is_stalled(); }
+Duration Service::write_time() const { return state_->health.write_time(); }
 
 DiskAge Service::disk_age() const { return state_->is_at_home() ? state_->peers.disk_age() : DiskAge{}; }
 

@@ -226,6 +226,8 @@ class Service {
   const FailureDetector& detector() const;
   /// It keeps no stream up to date just now, since its disk has long been busy with one write.
   bool is_stalled() const;
+  /// At least so long has the write under way taken, or one that has just ended.
+  Duration write_time() const;
 
   DiskAge disk_age() const;
   void forget_old_disk();

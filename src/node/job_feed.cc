@@ -74,7 +74,8 @@ void JobFeed::make_due(Replica& replica) {
 NodeNews JobFeed::next_news(Time now) {
   NodeNews news{.made_at_ns = now.time_since_epoch().count(),
                 .revision = sources_.revision(),
-                .is_stalled = sources_.is_stalled(),
+                .write_s = to_seconds(sources_.write_time()),
+                .busy = sources_.busy(),
                 .speed = sources_.speed()};
   if (ticks_told_++ % Policy::kTicksPerLoad == 0) news.load = sources_.load();
   const auto tell = [&](Replica& replica, bool with_tally) {

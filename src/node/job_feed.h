@@ -26,7 +26,8 @@ class JobFeed {
     std::function<roundlog::SavedCursor(StreamId)> cursor;
     std::function<NodeLoad()> load;
     std::function<uint64_t()> revision;
-    std::function<bool()> is_stalled;
+    std::function<Duration()> write_time;
+    std::function<double()> busy;
     std::function<double()> speed;
   };
 

@@ -61,7 +61,8 @@ class Node::State final : roundlog::Host {
                   {.cursor = std::bind_front(&roundlog::Service::cursor, &log_),
                    .load = std::bind_front(&State::load_for_jobs, this),
                    .revision = [this] { return control_.catalog().revision; },
-                   .is_stalled = std::bind_front(&roundlog::Service::is_stalled, &log_),
+                   .write_time = std::bind_front(&roundlog::Service::write_time, &log_),
+                   .busy = [this] { return gauge_.load().busy; },
                    .speed = [this] { return gauge_.speed(); }}),
         parts_{loop_,
                options_.cluster,
@@ -270,12 +271,6 @@ class Node::State final : roundlog::Host {
   void replace_dead_nodes(Time now) {
     const std::vector<NodeId> candidates = replacer_.candidates();
     for (const ReplaceReplica& move : replacer_.review(control_.indexed_catalog(), log_.detector(), now))
-      control_.replace_replica(move);
-    const auto decodes = [&](StreamId id) {
-      return streams_.find(id) && !streams_.find(id)->watchers.empty();
-    };
-    for (const ReplaceReplica& move :
-         replacer_.shed(control_.indexed_catalog(), log_.detector(), gauge_.load().busy, decodes, now))
       control_.replace_replica(move);
     if (replacer_.candidates() != candidates) choose_neighbours();
   }

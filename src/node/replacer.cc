@@ -59,48 +59,6 @@ struct Replacer::Review {
     }
     if (best) moves.push_back(move);
   }
-
-  /// What the node should decode if all of its streams' replicas are fit, in microcores.
-  double share_of(NodeId node) const {
-    double share = double(catalog.counts().work_held_by(node)) / double(replacer.replicas_);
-    for (const ReplaceReplica& move : moves)
-      share += move.spare == node ? catalog->stream(move.stream)->expected_microcores : 0;
-    return share;
-  }
-  bool has_far_less(NodeId node, double work, double added) const {
-    return cells.distance(home, node) != 0 && work > PlacementPolicy::kShortBy * share_of(node) &&
-           work > share_of(node) + added;
-  }
-
-  /// A cell's nodes shed at about the same time, so among equal spares each prefers another.
-  size_t places_after_own(NodeId spare) const {
-    const auto place_of = [&](NodeId node) {
-      const std::vector<NodeId>& cell = cells[cells.index_of(node)];
-      return size_t(std::ranges::find(cell, node) - cell.begin());
-    };
-    return place_of(spare) - place_of(replacer.self_);  // Earlier places wrap round to the end.
-  }
-
-  /// `work` is all that this node decodes. Returns whether the stream moves.
-  bool shed(const StreamRecord& stream, double work) {
-    const auto absent =
-        std::ranges::find_if(stream.replicas, [&](NodeId node) { return detector.is_absent(node, now); });
-    const NodeId leaving = absent != stream.replicas.end() ? *absent : replacer.self_;
-    std::optional<std::tuple<double, size_t, NodeId>> best;
-    for (const NodeId spare : replacer.candidates_) {
-      if (stream.is_on(spare) || !is_lively(spare) ||
-          !has_far_less(spare, work, stream.expected_microcores) ||
-          cells.topology().of(swapped(stream.replicas, leaving, spare)) >
-              cells.topology().of(stream.replicas))
-        continue;
-      const std::tuple rank(share_of(spare), places_after_own(spare), spare);
-      best = std::min(best.value_or(rank), rank);
-    }
-    if (!best || !can_spare(stream, leaving)) return false;
-    moves.push_back(
-        {stream.id, stream.placement, leaving, std::get<2>(*best), /*is_dead=*/false, /*sheds=*/true});
-    return true;
-  }
 };
 
 void Replacer::follow(const Catalog& catalog, const std::vector<StreamId>& changed) {
@@ -139,7 +97,7 @@ std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, cons
     if ((!crowded_.contains(id) && !review.dead_one(stream->replicas)) || !review.acts_for(*stream)) continue;
     stream->moving_to.empty() ? waiting.push_back(stream) : void(moving++);
   }
-  if (waiting.empty() && moving == 0 && !is_short_) return {};
+  if (waiting.empty() && moving == 0) return {};
 
   find_candidates(detector, now);
   std::ranges::stable_partition(
@@ -151,38 +109,6 @@ std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, cons
     if (hopeless.contains(stream->replicas)) continue;
     review.consider(*stream);
     if (review.moves.size() == before) hopeless.insert(stream->replicas);
-  }
-  return std::move(review.moves);
-}
-
-std::vector<ReplaceReplica> Replacer::shed(const IndexedCatalog& catalog, const FailureDetector& detector,
-                                           double busy, const std::function<bool(StreamId)>& decodes,
-                                           Time now) {
-  if (cells_.count() == 1 || now < next_shedding_) return {};
-  next_shedding_ = now + PlacementPolicy::kShedEvery;
-  const bool was_short = std::exchange(is_short_, false);
-  if (busy < PlacementPolicy::kLeastLoadToShed) return {};
-  Review review{*this, catalog, detector, now};
-  double work = 0;
-  std::vector<const StreamRecord*> movable;
-  for (const StreamId id : own_ | std::views::filter(std::cref(decodes))) {
-    const StreamRecord& stream = *catalog->stream(id);
-    work += stream.expected_microcores;
-    // So each is shed once at most.
-    const auto is_at_home = [&](NodeId node) { return cells_.distance(review.home, node) == 0; };
-    if (stream.moving_to.empty() && std::ranges::all_of(stream.replicas, is_at_home))
-      movable.push_back(&stream);
-  }
-  is_short_ = std::ranges::any_of(members_ | std::views::keys, [&](NodeId node) {
-    return cells_.distance(review.home, node) == 1 && review.has_far_less(node, work, 0);
-  });
-  if (!is_short_ || !was_short) return {};
-  std::ranges::stable_sort(movable, std::greater(), &StreamRecord::expected_microcores);
-  for (const StreamRecord* const stream : movable) {
-    if (review.moves.size() == PlacementPolicy::kMostMoves ||
-        stream->expected_microcores < PlacementPolicy::kLeastShareToShed * work)
-      break;
-    if (review.shed(*stream, work)) work -= stream->expected_microcores;
   }
   return std::move(review.moves);
 }

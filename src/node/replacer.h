@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "catalog/cells.h"
@@ -13,9 +12,6 @@ namespace seamgrid {
 /// Gives other nodes the place of a replica that is dead, or that shares a rack or a machine with another
 /// needlessly. It moves a few streams at a time, by one replica each. The first of a stream's lively replicas
 /// acts, and only if those that stay are a majority. It is told the time.
-///
-/// In a cell that is short of fit machines, it also gives a replica of a job's largest streams to a node of
-/// another cell, whose generator then gets them.
 class Replacer {
  public:
   /// Without `replicas` every node has every stream, and there is nothing to do.
@@ -27,9 +23,6 @@ class Replacer {
   /// The moves to ask for now. Asking twice does no harm. Call it a few times a second.
   std::vector<ReplaceReplica> review(const IndexedCatalog& catalog, const FailureDetector& detector,
                                      Time now);
-  /// The same, for streams that this node `decodes`. `busy` is as in `wire::Load`.
-  std::vector<ReplaceReplica> shed(const IndexedCatalog& catalog, const FailureDetector& detector,
-                                   double busy, const std::function<bool(StreamId)>& decodes, Time now);
   /// The nodes that the detector should watch meanwhile, since only a lively one is given a stream.
   const std::vector<NodeId>& candidates() const { return candidates_; }
 
@@ -49,8 +42,6 @@ class Replacer {
   std::set<StreamId> own_;      ///< Invariant: exactly those whose `replicas` has this node.
   std::set<StreamId> crowded_;  ///< Invariant: those of `own_` above `Cells::least_crowding`.
   std::vector<NodeId> candidates_;
-  Time next_shedding_;
-  bool is_short_ = false;  ///< At the last look.
 };
 
 }  // namespace seamgrid

@@ -69,45 +69,6 @@ struct ReplacerTest : testing::Test {
   std::set<NodeId> silent;
 };
 
-/// Each cell has twelve like streams, so a node's share is four.
-struct Shedding : ReplacerTest {
-  Shedding() {
-    for (StreamId id = 1; id <= 36; id++) {
-      const NodeId first = 3 * ((id - 1) / 12);
-      write(StreamRecord{.id = id,
-                         .name = std::to_string(id),
-                         .replicas = {first, first + 1, first + 2},
-                         .expected_microcores = 1000});
-    }
-  }
-  /// While it decodes the first so many.
-  std::vector<ReplaceReplica> moves_of(StreamId decoded, double busy) {
-    std::vector<ReplaceReplica> moves;
-    for (int look = 0; look < 3 && moves.empty(); look++) {
-      run_for(PlacementPolicy::kShedEvery);
-      moves = replacer.shed(
-          catalog, detector, busy, [&](StreamId id) { return id <= decoded; }, now);
-    }
-    return moves;
-  }
-};
-
-TEST_F(Shedding, MovesNothingIfAllAreAsBusyOrItHasRoom) {
-  EXPECT_THAT(moves_of(5, 1.0), IsEmpty());
-  EXPECT_THAT(moves_of(12, 0.2), IsEmpty());
-}
-
-TEST_F(Shedding, GivesAwayTheCopyOfAnAbsentNodeOrElseItsOwn) {
-  for (const NodeId leaving : {1, 0}) {
-    silent = {leaving};
-    const std::vector<ReplaceReplica> moves = moves_of(7, 0.8);
-    ASSERT_THAT(moves, SizeIs(2));
-    EXPECT_EQ(moves[0].leaving, leaving);
-    EXPECT_GE(moves[0].spare, 3);
-    EXPECT_NE(moves[0].spare, moves[1].spare);
-  }
-}
-
 TEST_F(ReplacerTest, WaitsMinutesAndThenMovesAFewStreamsAtATimeToLivelyNodes) {
   silent = {0, 4};
   EXPECT_THAT(run_for(299s), IsEmpty());

@@ -40,9 +40,10 @@ struct NodeNews {
   std::vector<StreamNews> streams;
   bool is_whole = false;         ///< Every replica has been told on this link.
   std::optional<NodeLoad> load;  ///< In the first, and then a few times a second.
-  bool is_stalled = false;       ///< Its disk is, as it tells its clients.
+  double write_s = 0;            ///< How long its disk now takes for a write and its sync.
+  double busy = 0;               ///< The share of its units' time that streams with a clock take.
   double speed = 0;  ///< The work a second that would fill its units. 0 if they are too idle to tell.
-  SG_FIELDS(made_at_ns, revision, streams, is_whole, load, is_stalled, speed)
+  SG_FIELDS(made_at_ns, revision, streams, is_whole, load, write_s, busy, speed)
 
   Time made_at() const { return Time(Duration(made_at_ns)); }
 };

@@ -113,11 +113,11 @@ struct TwoCells : VirtualMachines {
 };
 
 TEST_F(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
+  for (const NodeId node : cluster.nodes()) ASSERT_EQ(streams_on(node), 3) << node;
   for (const NodeId node : {3, 4}) cluster.server(node).lose_power();
-  cluster.world.run_for(2s);
-  ASSERT_EQ(streams_on(0) + streams_on(1) + streams_on(2), kStreams / 2);
-  late_in(14s);
+  late_in(8s);
   for (const NodeId node : cluster.nodes()) EXPECT_LE(streams_on(node), 4) << node;
+  EXPECT_EQ(hand_overs, 3);
 }
 
 TEST_F(VirtualMachines, OnBusyHostsHaveFewRoundsLate) {

@@ -246,6 +246,7 @@ void JobSeat::keep_generator() {
   if (!is_wanted_ || machine_) return;
   GeneratorSetup setup{.cluster = cluster_.file.name,
                        .nodes = members_of(server_),
+                       .replicas = cluster_.file.replicas,
                        .self = server_.id(),
                        .lead_after_ms = uint32_t((std::max(no_lead_until_, now) - now) / 1ms)};
   // A real one would end at once, if its node is no member.

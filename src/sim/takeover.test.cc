@@ -157,6 +157,12 @@ TEST_F(GreyJob, ASlowDiskIsNamedAndCostsNothing) {
   EXPECT_EQ(slow_nodes(), std::set<NodeId>{2});
 }
 
+TEST_F(GreyJob, SoIsOneWhoseSyncsTake20Ms) {
+  const auto fault = slow_disk(cluster, 2, 20ms);
+  EXPECT_LE(worst_lag_in(8s), kHolds);
+  EXPECT_EQ(slow_nodes(), std::set<NodeId>{2});
+}
+
 TEST_F(GreyJob, NothingMovesWhenAllAreSlow) {
   std::vector<std::shared_ptr<void>> faults;
   for (const NodeId node : cluster.nodes()) {

@@ -44,6 +44,7 @@ class JobHost final : public JobService {
   void handle(const GeneratorPulse& pulse);
   void handle(const SavedProgress& progress) { machine_->add_progress(progress.run, progress.news); }
   void handle(ChangeOrder& order);
+  void handle(const ReplaceReplica& move) const { control_.replace_replica(move); }
 
   Duration step();
   void follow_runs();

@@ -69,6 +69,6 @@ struct ChangeEnd {
 };
 
 using FromHost = std::variant<HostNews, SavedProgress, ChangeEnd>;
-using ToHost = std::variant<GeneratorPulse, SavedProgress, ChangeOrder>;
+using ToHost = std::variant<GeneratorPulse, SavedProgress, ChangeOrder, ReplaceReplica>;
 
 }  // namespace seamgrid
