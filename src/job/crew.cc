@@ -83,11 +83,11 @@ void Crew::measure(const Sample& sample, Time now) {
   const double weight = 1 - fading(sample.gap, Policy::kLatenessMemory);
   const auto add = [&](double& mean, double value) { mean += weight * ((sample.counts ? value : 0) - mean); };
   // What fell due in a stall has waited half of it.
-  add(lateness_.machine,
-      lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
+  const Duration stall = std::max((sample.gap - Policy::kTick) / 2, link_delay(now));
+  add(lateness_.machine, lateness_of(std::min(stall, Policy::kLongestStall), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
   add(lateness_.disk, lateness_of(std::min(sample.node.write_time, Policy::kDiskStall), Policy::kPrompt));
-  is_busy_ = sample.node.busy >= Policy::kBusy;
+  busy_ = sample.node.busy;
   if (sample.counts && sample.gap > Duration()) {
     measured_for_ = std::min(measured_for_, Policy::kJitterMemory) + sample.gap;
     const double delay_ms =
@@ -96,17 +96,10 @@ void Crew::measure(const Sample& sample, Time now) {
   }
   record_ = std::max(lateness_.worst(),
                      record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
-  vigour_ =
-      std::min(vigour_ / fading(sample.gap, Policy::kVigourReturns +
-                                                (all_are_needed(now) ? 4 * all_needed_for_ : Duration())),
-               1.0);
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
-    const Census census = take_census(now);
-    judge(*usual, census, sample.is_warm, now);
+    judge(*usual, take_census(now), sample.is_warm, now);
     compare_speeds(sample, now);
-    if (health_ == Health::kLate && census.shunned == 0 && sample.streams > Policy::kMissing + usual->streams)
-      vigour_ = std::max(vigour_ * fading(Policy::kTick, Policy::kVigourFalls), Policy::kLeastVigour);
   } else {
     majority_since_ = now;
     if (health_ == Health::kFit) health_ = Health::kProving;
@@ -153,17 +146,18 @@ void Crew::compare_speeds(const Sample& sample, Time now) {
   // One that is too idle to tell is taken for usual, by and by.
   const bool tells = sample.node.speed > 0;
   speed_ = std::lerp(tells ? sample.node.speed : usual, speed_ > 0 ? speed_ : usual,
-                     fading(sample.gap, tells ? Policy::kSpeedMemory : Policy::kVigourReturns));
+                     fading(sample.gap, tells ? Policy::kSpeedMemory : Policy::kIdleSpeedMemory));
   const double tolerance = std::log(Policy::kSpeedStep) / (relative_speed_ == 1 ? 1 : 2);
   relative_speed_ = std::abs(std::log(speed_ / usual)) < tolerance ? 1 : speed_ / usual;
 }
 
 Crew::Census Crew::take_census(Time now) const {
-  Census census{.spare = -static_cast<int>((mates_ + 1) / 2)};
+  Census census{.spare = -static_cast<int>((mates_ + 1) / 2), .busy = busy_};
   for (const auto& [node, peer] : peers_) {
     const Vitals* const vitals = present_mate(node, now);
     if (vitals == nullptr) continue;
     ++census.spare;
+    census.busy += vitals->busy;
     census.stalling += vitals->lateness.machine > Policy::kCalm.plus ? 1 : 0;
     const int before = node < self_ ? 1 : 0;
     if (vitals->health == Health::kFit) {
@@ -184,13 +178,15 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
   const bool has_room = others_have_room(usual, census, now);
   // Three of five may stall at once. A commit then waits for the quickest of them, and their own streams for
   // each.
-  const bool is_among_most = census.spare >= 2 && census.stalling >= census.spare &&
-                             lateness_.machine > Policy::kCalm.plus &&
+  const bool is_among_most = census.spare >= 1 && census.busy < Policy::kRoomy * Policy::kFewest &&
+                             census.stalling >= census.spare && lateness_.machine > Policy::kCalm.plus &&
                              lateness_.worst() > Policy::kKeepingUp &&
                              passes(lateness_, Policy::kLate, *usual_lateness(now, Rank::kBetter));
   const bool is_late = is_among_most || passes(lateness_, Policy::kLate, usual);
+  // Freed, it would get no streams and only lose its place.
+  const bool stutters = is_late && lateness_.machine > Policy::kKeepingUp;
   (is_late ? late_until_ : late_since_) = now;
-  if (health_ != Health::kShunned || is_freed(usual, census, now)) {
+  if (health_ != Health::kShunned || (!stutters && is_freed(usual, census, now))) {
     if (health_ == Health::kShunned) freed_at_ = now;
     const bool is_proven = now >= majority_since_ + Policy::kProving && (is_warm || health_ == Health::kFit);
     health_ = now < late_until_ + Policy::kPatience ? Health::kLate
@@ -199,7 +195,7 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
   }
   // After two beats it has heard of any other that wants the same place.
   const int extra = is_among_most ? 1 : 0;
-  const bool has_place = now >= late_since_ + 2 * Policy::kBeat &&
+  const bool has_place = now >= late_since_ + 2 * Policy::kBeat && census.fit >= Policy::kFewest &&
                          2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
   if (health_ == Health::kLate && has_place && has_room) {
@@ -211,7 +207,10 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
 
 bool Crew::others_have_room(const Lateness& usual, const Census& census, Time now) {
   if (health_ == Health::kShunned || census.shunned != 0) saw_shunned_at_ = now;
-  if (all_are_needed(now)) return false;
+  if (all_are_needed(now)) {
+    if (std::max(census.latest, lateness_.streams) >= Policy::kOverloaded) all_needed_at_ = now;
+    return false;
+  }
   if (usual.streams < Policy::kOverloaded) return true;
   // A stall of all machines, or of their disks, says nothing about room.
   if (now < saw_shunned_at_ + Policy::kRelapseWithin &&
@@ -230,7 +229,7 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const double worse = std::max(Policy::kLate.at(record_), would_relapse ? Policy::kKeepingUp : 0);
   // One more than can be spared stays out only while it is seen to stall.
   const bool is_extra =
-      census.spare >= 2 ? census.shunned_before > census.spare ||
+      census.spare >= 1 ? census.shunned_before > census.spare ||
                               (census.shunned >= census.spare && lateness_.machine < Policy::kCalm.plus / 2)
                         : census.shunned_before >= census.spare;
   const bool is_needed = usual.streams > worse || is_extra;
@@ -240,6 +239,11 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const bool has_served =
       now >= std::max(late_until_, majority_since_) + to_serve && !passes(lateness_, Policy::kCalm, usual);
   return is_needed || gives_way || has_served;
+}
+
+bool Crew::wants_room(Time now) const {
+  return health_ != Health::kShunned && is_busy() &&
+         (busy_ >= Policy::kRoomy || size_t(take_census(now).fit) < mates_);
 }
 
 double Crew::even_share(double own_work, Time now) const {
@@ -279,7 +283,9 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
                 .record = record_,
                 .capacity = capacity_to_take(),
                 .speed = speed_,
-                .jitter_ms = jitter_ms_};
+                .jitter_ms = jitter_ms_,
+                .usual_speed = usual_speed_,
+                .busy = busy_};
   if (const Peer& known = peers_.at(peer); known.vitals)
     vitals.echo_us = known.vitals->sent_us + to_us(now - known.heard_at);
   return vitals;

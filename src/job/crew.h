@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "job/takeover_messages.h"
+#include "job/takeover_policy.h"
 
 namespace seamgrid {
 
@@ -46,7 +47,7 @@ class Crew {
   Health health() const { return health_; }
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
-  double capacity() const { return vigour_ * relative_speed_; }
+  double capacity() const { return relative_speed_; }
   /// A machine that seems a little slow keeps its work, but takes no more.
   double capacity_to_take() const {
     return usual_speed_ > 0 ? std::min(capacity(), speed_ / usual_speed_) : capacity();
@@ -59,7 +60,9 @@ class Crew {
   /// What this machine would have, which has `own_work`, if it were even with the mates that aren't shunned.
   double even_share(double own_work, Time now) const;
   /// Whether its units have so much to do that less would be felt.
-  bool is_busy() const { return is_busy_; }
+  bool is_busy() const { return busy_ >= TakeoverPolicy::kBusy; }
+  /// In other cells: it is busy and lacks the help of some mate, or is nearly full.
+  bool wants_room(Time now) const;
   double jitter_ms() const { return jitter_ms_; }
   /// Of the machines that have streams and are fit. Infinite if there is none.
   double least_jitter_ms(Time now) const;
@@ -100,7 +103,8 @@ class Crew {
   std::optional<Lateness> usual_lateness(Time now, Rank rank = Rank::kMedian) const;
   /// Of the mates that are present.
   struct Census {
-    int spare = 0;  ///< With this machine, beyond a majority.
+    int spare = 0;    ///< With this machine, beyond a majority.
+    double busy = 0;  ///< The sum, with this machine too.
     int fit = 0;
     int stalling = 0;
     int shunned = 0;
@@ -122,7 +126,7 @@ class Crew {
   std::map<NodeId, Peer> peers_;  ///< Invariant: without `self_`.
   size_t mates_ = 0;
   Lateness lateness_;
-  bool is_busy_ = false;
+  double busy_ = 0;
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
   bool is_to_blame_ = false;
@@ -140,7 +144,6 @@ class Crew {
   double speed_ = 0;           ///< 0 until it is known.
   double usual_speed_ = 0;     ///< The median machine's.
   double relative_speed_ = 1;  ///< To that.
-  double vigour_ = 1;          ///< The part of the work that its speed suggests that it can bear.
 };
 
 }  // namespace seamgrid

@@ -113,10 +113,13 @@ double HandOvers::most_load_elsewhere(double own_work) const {
   return own_work / crew_.capacity() * (1 - (crew_.is_busy() ? Policy::kSlackWhenBusy : Policy::kSlack));
 }
 
+void HandOvers::offer(NodeId to, const StreamOffer& offer, Time now) {
+  if (outgoing_.try_emplace(offer.stream, Move{to, now + Policy::kOfferLifetime}).second) send_(to, offer);
+}
+
 void HandOvers::make_offers(Time now) {
   const auto must_go = [&](const KnownStream& stream) {
-    return crew_.health() == Health::kShunned || !stream.is_placed ||
-           streams_.promised.contains(stream.record.id);
+    return crew_.health() == Health::kShunned || !stream.is_placed;
   };
   const bool is_due = now >= next_offer_;
   if (is_due) next_offer_ = now + Policy::kOfferEvery - Policy::kTick;
@@ -139,7 +142,7 @@ void HandOvers::make_offers(Time now) {
   std::vector<KnownStream*> candidates;
   for (KnownStream* const stream : streams_.held) {
     if ((must_go(*stream) || may_go(*stream)) && stream->spell->stage == Spell::Stage::kFeeding &&
-        !outgoing_.contains(stream->record.id))
+        !is_leaving(stream->record.id))
       candidates.push_back(stream);
   }
   // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns, and
@@ -157,10 +160,7 @@ void HandOvers::make_offers(Time now) {
     if (outgoing_.size() >= Policy::kOffersAtOnce) break;
     if (!must_go(*stream) && !may_go(*stream)) continue;
     std::optional<std::tuple<bool, double, NodeId>> best;
-    const auto promise = streams_.promised.find(stream->record.id);
-    const bool is_promised = promise != streams_.promised.end();
     for (const NodeId node : stream->record.replicas) {
-      if (is_promised && node != promise->second.peer) continue;
       if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
       const Vitals& vitals = *crew_.present(node, now);
       const std::tuple rank(stream->is_fragile && vitals.jitter_ms > Policy::kSteady.at(least_jitter),
@@ -174,10 +174,9 @@ void HandOvers::make_offers(Time now) {
     if (!must_go(*stream) && (is_risky || load_there >= most_load)) continue;
     const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
     const double most_work = most_load * crew_.present(successor, now)->capacity;
-    send_(successor, StreamOffer{stream->record.id, is_paced ? std::optional(most_work) : std::nullopt});
-    outgoing_[stream->record.id] = {successor, now + Policy::kOfferLifetime};
+    offer(successor, {stream->record.id, is_paced ? std::optional(most_work) : std::nullopt}, now);
     offered[successor] += stream->work;
-    own -= is_promised ? 0 : stream->work;
+    own -= stream->work;
     stream->moved_at = now;
   }
 }

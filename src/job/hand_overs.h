@@ -80,6 +80,8 @@ class HandOvers {
   void on_stopped(StreamId stream);
   void on_baton(StreamId stream, Blob state);
 
+  /// Unless that stream is being handed over already.
+  void offer(NodeId to, const StreamOffer& offer, Time now);
   /// Ends those that have failed, and makes new offers.
   void review(Time now);
   /// That this generator will have when those under way are over.

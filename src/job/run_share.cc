@@ -11,8 +11,8 @@ namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
 constexpr Duration kHurriedTick = std::chrono::microseconds(500);
-/// Decoding them again takes about a millisecond, and a baton a twentieth of that.
-constexpr uint64_t kDefectsWorthABaton = 16 << 10;
+/// Decoding them again takes about five times as long as a baton.
+constexpr uint64_t kDefectsWorthABaton = 4 << 10;
 /// A stream that is doing well is tended more seldom, the more there are.
 constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);

@@ -35,10 +35,12 @@ void Shedding::set_cells(Cells cells) {
 
 void Shedding::on_mail(NodeId from, const RoomRequest& request, const std::vector<RunTag>& ready, Time now) {
   if (request.choices.empty() || crew_.health() != Health::kFit) return send_(from, RoomAnswer{});
-  const double room =
-      request.most_load * crew_.capacity_to_take() / crew_.worth_of(request.usual_speed) - hand_overs_.work();
+  const double capacity = crew_.capacity_to_take() / crew_.worth_of(request.usual_speed);
+  const double work = hand_overs_.work();
   const auto chosen = std::ranges::find_if(request.choices, [&](const RoomRequest::Choice& choice) {
-    return choice.work < room && std::ranges::count(ready, choice.run) != 0;
+    return work + choice.work < request.most_load * capacity &&
+           crew_.even_share(work + choice.work, now) < request.most_even_load * capacity &&
+           std::ranges::count(ready, choice.run) != 0;
   });
   if (chosen == request.choices.end()) return send_(from, RoomAnswer{});
   streams_.expected[chosen->stream] = {from, chosen->work, now + Policy::kPromiseLifetime};
@@ -74,7 +76,13 @@ void Shedding::keep_promises(Time now) {
            crew_.health() == Health::kShunned;
   });
   for (const auto& [id, promise] : streams_.promised) {
-    if (const auto move = move_of(streams_.all.at(id).record, promise.peer, now)) move_(*move);
+    const KnownStream& stream = streams_.all.at(id);
+    // Its record is no longer renewed once this node's own copy has gone.
+    if (!stream.is_placed || std::ranges::count(stream.record.replicas, promise.peer) != 0) {
+      hand_overs_.offer(promise.peer, {id}, now);
+    } else if (const auto move = move_of(stream.record, promise.peer, now)) {
+      move_(*move);
+    }
   }
 }
 
@@ -99,13 +107,11 @@ std::optional<ReplaceReplica> Shedding::move_of(const StreamRecord& stream, Node
 }
 
 RoomRequest Shedding::request_for(NodeId stand_in, Time now) const {
-  if (!crew_.is_busy() || crew_.health() == Health::kShunned ||
-      streams_.promised.size() >= PlacementPolicy::kMostMoves)
-    return {};
+  if (!crew_.wants_room(now) || streams_.promised.size() >= PlacementPolicy::kMostMoves) return {};
   const double work = hand_overs_.work();
-  RoomRequest request{
-      .most_load = hand_overs_.most_load_elsewhere(std::min(work, crew_.even_share(work, now))),
-      .usual_speed = crew_.usual_speed()};
+  RoomRequest request{.most_load = hand_overs_.most_load_elsewhere(work),
+                      .most_even_load = hand_overs_.most_load_elsewhere(crew_.even_share(work, now)),
+                      .usual_speed = crew_.usual_speed()};
   std::vector<KnownStream*> held = streams_.held;
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
   double most = HUGE_VAL;

@@ -19,8 +19,8 @@ class Shedding {
   /// Asking twice does no harm.
   using MoveReplica = std::function<void(const ReplaceReplica&)>;
 
-  Shedding(NodeId self, KnownStreams& streams, const Crew& crew, const HandOvers& hand_overs,
-           SendTakeoverMail send, MoveReplica move)
+  Shedding(NodeId self, KnownStreams& streams, const Crew& crew, HandOvers& hand_overs, SendTakeoverMail send,
+           MoveReplica move)
       : self_(self),
         streams_(streams),
         crew_(crew),
@@ -44,7 +44,7 @@ class Shedding {
   const NodeId self_;
   KnownStreams& streams_;
   const Crew& crew_;
-  const HandOvers& hand_overs_;
+  HandOvers& hand_overs_;
   const SendTakeoverMail send_;
   const MoveReplica move_;
   Cells cells_{std::map<NodeId, Member>(), 0};

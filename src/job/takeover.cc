@@ -109,8 +109,10 @@ void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
   now = awake(now);
   std::visit(
       Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
-                 [&](const SpareBaton& spare) {
-                   if (watches_.contains(spare.stream)) watches_.at(spare.stream).baton = spare.state;
+                 [&](const SpareBatons& spares) {
+                   for (const auto& [stream, state] : spares.states) {
+                     if (watches_.contains(stream)) watches_.at(stream).baton = state;
+                   }
                  },
                  [&](const RoomRequest& request) { shedding_.on_mail(from, request, ready_runs(), now); },
                  [&](const RoomAnswer& answer) { shedding_.on_mail(from, answer, now); },
@@ -219,14 +221,18 @@ std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
   for (auto& baton : look.batons)
     with(baton.first,
          [&](const KnownStream& stream) { hand_overs_.on_baton(stream.record.id, std::move(baton.second)); });
-  // A machine that is late has better uses for its link.
-  if (crew_.health() >= Health::kLate) return lateness;
   for (auto& baton : look.spare_batons) {
     with(baton.first, [&](const KnownStream& stream) {
-      if (stream.heir) send_(*stream.heir, SpareBaton{stream.record.id, std::move(baton.second)});
+      watches_.at(stream.record.id).baton = std::move(baton.second);
+      bequeath(stream);
     });
   }
   return lateness;
+}
+
+void Takeover::bequeath(const KnownStream& stream) {
+  const Blob& baton = watches_.at(stream.record.id).baton;
+  if (stream.heir && baton.size() != 0) unsent_batons_[*stream.heir].states[stream.record.id] = baton;
 }
 
 void Takeover::tick(Time now) {
@@ -245,7 +251,7 @@ void Takeover::tick(Time now) {
     }
     has_news_ = true;
   }
-  if (!std::exchange(has_news_, false) && !beats) return;
+  if (!std::exchange(has_news_, false) && !beats && now < next_vote_) return;
   look_at_shares();
   beats |= consider_doubtful(now);
   hand_overs_.review(now);
@@ -273,6 +279,7 @@ Time Takeover::last_progress(StreamId stream, const Watch& watch) const {
 
 bool Takeover::consider_doubtful(Time now) {
   bool is_urgent = false;
+  next_vote_ = Time::max();
   std::erase_if(doubtful_, [&](StreamId id) {
     KnownStream& stream = streams_.all.at(id);
     Watch& watch = watches_.at(id);
@@ -292,6 +299,7 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   const Duration patience = stream.has_started || !watch.heir ? Policy::kPatience : Policy::kWhileOpening;
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
                      (now >= last + patience || (watch.claimants.empty() && last <= watch.closed_at));
+  if (now < last + patience) next_vote_ = std::min(next_vote_, last + patience);
   const bool is_new = votes && !watch.votes;
   watch.votes = votes;
   // Before the clocks start, a bid harms nobody. So a job opens in a cluster that is being upgraded, too.
@@ -358,17 +366,22 @@ void Takeover::name_heirs(Time now) {
       if (vitals != nullptr && vitals->is_ready(stream->record.job_run))
         others.emplace_back(vitals->health, vitals->record, node, vitals);
     }
-    // One that isn't fit inherits too if every commit would then wait for it.
+    // One that isn't fit inherits too if every commit would then wait for it, unless it stalls even now. This
+    // machine may only pause, and the streams would be left there.
     std::ranges::sort(others);
-    while (others.size() > stream->record.replicas.size() / 2 + 1 &&
-           std::get<Health>(others.back()) != Health::kFit)
+    while (others.size() > 1 && std::get<Health>(others.back()) != Health::kFit &&
+           (others.size() > stream->record.replicas.size() / 2 + 1 ||
+            std::get<const Vitals*>(others.back())->lateness.machine > Policy::kKeepingUp))
       others.pop_back();
     std::tuple best(true, HUGE_VAL, self_);
     for (const auto& [health, record, node, vitals] : others)
       best = std::min(best, {stream->is_fragile && vitals->jitter_ms > steady,
                              (bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
     const std::optional<NodeId> heir = others.empty() ? std::nullopt : std::optional(std::get<NodeId>(best));
-    streams_.have_new_claims |= std::exchange(stream->heir, heir) != heir;
+    if (std::exchange(stream->heir, heir) != heir) {
+      streams_.have_new_claims = true;
+      bequeath(*stream);
+    }
     bequeathed[std::get<NodeId>(best)] += stream->work;
   }
 }
@@ -424,6 +437,7 @@ void Takeover::send_beats(Time now) {
     beat.vitals.ready = ready_runs();
     send_(node, std::move(beat));
   }
+  for (auto& [heir, batons] : std::exchange(unsent_batons_, {})) send_(heir, std::move(batons));
 }
 
 }  // namespace seamgrid

@@ -60,7 +60,7 @@ class Takeover {
     Time progress_at;                ///< By all but `claimants`.
     Time closed_at = Time::min();    ///< When the link to its last generator did.
     std::optional<Round> committed;  ///< Nothing until its own node has shown the replica.
-    Blob baton;                      ///< The last spare one.
+    Blob baton;                      ///< The last spare one, which may be its own.
     bool is_done = false;
     bool votes = false;
     std::optional<Time> outvoted_since;
@@ -93,6 +93,8 @@ class Takeover {
   Duration turns_before(const KnownStream& stream, const Watch& watch, Time now) const;
   /// Returns the sum of its clocked streams' lateness, and their number.
   std::pair<double, size_t> look_at(FollowedRun& run);
+  /// Its heir gets its spare baton with the next beat.
+  void bequeath(const KnownStream& stream);
   void name_heirs(Time now);
   void make_claims();
   std::vector<RunTag> ready_runs() const;
@@ -107,6 +109,7 @@ class Takeover {
   /// Invariant: any other stream is held here, done, or claimed without a hold-up by a peer that `vouches`.
   std::set<StreamId> doubtful_;
   size_t cold_ = 0;  ///< Of `streams_`.
+  std::map<NodeId, SpareBatons> unsent_batons_;
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
   Shedding shedding_;
@@ -120,7 +123,8 @@ class Takeover {
   Time looked_at_;
   Time next_beat_;
   Time next_heirs_;
-  bool has_news_ = false;  ///< A link has closed, or votes have changed.
+  Time next_vote_ = Time::max();  ///< When its patience with a stream may next end.
+  bool has_news_ = false;         ///< A link has closed, or votes have changed.
 };
 
 }  // namespace seamgrid

@@ -1,183 +1,15 @@
 #include "job/takeover.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <deque>
-#include <numeric>
-#include <random>
 #include <ranges>
 
 #include "base/setting.testing.h"
-#include "job/takeover_policy.h"
-#include "runtime/simulated_loop.testing.h"
+#include "job/crews.testing.h"
 
-namespace seamgrid {
+namespace seamgrid::toy {
 namespace {
-
-using namespace std::chrono_literals;
-using Policy = TakeoverPolicy;
-
-constexpr RunTag kRun = 7;
-
-/// Generators with the real rule, and a log in which the last bid of one that reaches a majority wins. The
-/// cluster's simulator has the real log, and far fewer streams.
-class Crews {
- public:
-  struct Machine final : Share {
-    Machine(Crews& crews, NodeId id) : crews(crews), id(id) {}
-
-    void serve(NodeId, std::function<void()>) override {}
-    void prepare(const StreamRecord& stream) override { untold.prepared.insert(stream.job_stream); }
-    void bid(const StreamRecord& stream, std::optional<Time> last_progress) override {
-      EXPECT_TRUE(held.emplace(stream.job_stream, crews.loop.now()).second);
-      ++(last_progress ? crews.takeovers : crews.hand_overs);
-      if (!last_progress) awaited.insert(stream.job_stream);
-      if (crews.has_majority(id)) crews.owners[stream.job_stream] = id;
-    }
-    void pass(uint32_t stream, Blob baton) override {
-      awaited.erase(stream);
-      crews.spares_used += baton.size();
-    }
-    void release(uint32_t stream) override {
-      if (held.erase(stream) != 0) untold.batons[stream];
-    }
-    Look look() override {
-      const Time now = crews.loop.now();
-      const bool has_majority = crews.has_majority(id);
-      if (has_majority) {
-        served_at = now;
-        std::erase_if(held, [&](const auto& each) { return crews.owners[each.first] != id; });
-      }
-      Look look = std::exchange(untold, {});
-      for (const auto& [stream, since] : held) {
-        const Duration behind = std::min(delay + now - served_at, now - since);
-        look.spells[stream] =
-            awaited.contains(stream) ? Spell() : Spell{Spell::Stage::kFeeding, behind, behind};
-      }
-      return look;
-    }
-    void start(Time) override {}
-    void let_go() override {}
-    void on_progress(const JobProgress&) override {}
-    bool lacks_counts(Time) const override { return false; }
-    double least_age(uint32_t, Round) const override { return 0; }
-    std::map<uint32_t, std::string> failures() const override { return {}; }
-    uint32_t open_streams() const override { return 0; }
-
-    Crews& crews;
-    const NodeId id;
-    std::optional<Takeover> takeover;  ///< Nothing while it is dead.
-    std::map<uint32_t, Time> held;     ///< Each since then.
-    std::set<uint32_t> awaited;
-    Look untold;
-    Time served_at;
-    Duration delay{};  ///< Of its streams' commit points.
-    bool is_loading = false;
-    bool misses_ticks = false;
-  };
-
-  /// The streams' work differs a hundredfold.
-  Crews(NodeId count, uint32_t stream_count, uint64_t seed = 1) : dice(seed), owners(stream_count, count) {
-    for (uint32_t index = 0; index < stream_count; ++index) {
-      StreamRecord& record =
-          streams.emplace_back(StreamRecord{.id = 100 + index, .job_run = kRun, .job_stream = index});
-      for (NodeId place = 0; place < count; ++place) record.replicas.push_back((index + place) % count);
-      works.push_back(std::pow(100, std::uniform_real_distribution()(dice)));
-      record.expected_microcores = uint32_t(1e6 * works.back());
-    }
-    for (NodeId id = 0; id < count; ++id) machines.emplace_back(*this, id);
-    for (NodeId id = 0; id < count; ++id) start(id);
-  }
-
-  void start(NodeId id) {
-    Machine& machine = machines[id];
-    machine.takeover.emplace(id, std::bind_front(&Crews::send, this, id), nullptr, loop.now());
-    follow(id);
-    for (const StreamRecord& stream : streams)
-      machine.takeover->on_replica(stream.id, {.unused = 1h}, loop.now());
-  }
-  void follow(NodeId id) {
-    Machine& machine = machines[id];
-    machine.takeover->follow(streams, {{kRun, {machine.is_loading ? nullptr : &machine, has_started}}},
-                             loop.now());
-  }
-  void kill(NodeId id, bool closes_links = true) {
-    machines[id].takeover.reset();
-    machines[id].held.clear();
-    machines[id].awaited.clear();
-    for (Machine& other : machines) {
-      if (closes_links && other.takeover) other.takeover->on_down(id, loop.now());
-    }
-  }
-  void cut(NodeId id, const std::vector<NodeId>& others) {
-    for (const NodeId other : others) cuts.insert(std::minmax(id, other));
-  }
-  bool reaches(NodeId from, NodeId to) const {
-    return machines[from].takeover && machines[to].takeover && !cuts.contains(std::minmax(from, to));
-  }
-  bool has_majority(NodeId id) const {
-    return 2 * std::ranges::count_if(machines, [&](const Machine& to) { return reaches(id, to.id); }) >
-           std::ssize(machines);
-  }
-
-  void run_for(Duration time) {
-    for (const Time end = loop.now() + time; loop.now() < end; loop.run_for(Policy::kTick)) {
-      for (Machine& machine : machines) {
-        if (machine.takeover && !(machine.misses_ticks && dice() % 10 == 0))
-          machine.takeover->tick(loop.now());
-      }
-    }
-  }
-  /// Returns the number of moves meanwhile.
-  size_t moves_in(Duration time) {
-    const size_t before = takeovers + hand_overs;
-    run_for(time);
-    return takeovers + hand_overs - before;
-  }
-
-  /// Of the mean machine's.
-  double work_on(NodeId id) const {
-    double own = 0;
-    for (size_t stream = 0; stream < owners.size(); ++stream) own += owners[stream] == id ? works[stream] : 0;
-    return own / std::reduce(works.begin(), works.end()) * double(machines.size());
-  }
-  size_t streams_on(NodeId id) const { return std::ranges::count(owners, id); }
-  bool are_all_served() const {
-    return std::ranges::all_of(streams, [&](const StreamRecord& stream) {
-      const NodeId id = owners[stream.job_stream];
-      return id < machines.size() && has_majority(id) && machines[id].held.contains(stream.job_stream) &&
-             !machines[id].awaited.contains(stream.job_stream);
-    });
-  }
-  size_t count(Health health) const {
-    return std::ranges::count_if(
-        machines, [&](const Machine& each) { return each.takeover && each.takeover->health() == health; });
-  }
-
-  SimulatedLoop loop;
-  std::mt19937_64 dice;
-  std::vector<StreamRecord> streams;
-  std::vector<double> works;
-  std::vector<NodeId> owners;
-  std::deque<Machine> machines;
-  std::set<std::pair<NodeId, NodeId>> cuts;
-  double loss = 0;  ///< Of the steps of hand-overs.
-  bool has_started = true;
-  size_t takeovers = 0;
-  size_t hand_overs = 0;
-  size_t spares_used = 0;
-  size_t streams_named = 0;  ///< In beats.
-
- private:
-  void send(NodeId from, NodeId to, const TakeoverMail& mail) {
-    if (const Beat* const beat = std::get_if<Beat>(&mail))
-      streams_named += (beat->claims ? beat->claims->size() : 0) + beat->hold_ups.size() + beat->votes.size();
-    if (!std::holds_alternative<Beat>(mail) && std::bernoulli_distribution(loss)(dice)) return;
-    loop.post_after(1ms, [this, from, to, mail] {
-      if (reaches(from, to)) machines[to].takeover->on_mail(from, mail, loop.now());
-    });
-  }
-};
 
 struct FiveMachines : testing::Test, Crews {
   FiveMachines() : Crews(5, 100) {
@@ -207,6 +39,20 @@ TEST_F(FiveMachines, GoOnFromTheSpareBatonsOfOneThatIsKilled) {
   for (const auto& [stream, since] : machines[2].held)
     machines[2].untold.spare_batons[stream] = Blob(Bytes{1});
   run_for(2 * Policy::kBeat);
+  kill(2);
+  run_for(30ms);
+  EXPECT_EQ(spares_used, orphans);
+}
+
+TEST_F(FiveMachines, PassThemOnWhenAnHeirHasDied) {
+  const std::map<uint32_t, Time> spared = machines[2].held;
+  for (const auto& [stream, since] : machines[2].held)
+    machines[2].untold.spare_batons[stream] = Blob(Bytes{1});
+  run_for(2 * Policy::kBeat);
+  kill(3);
+  run_for(2 * Policy::kNameHeirsEvery);
+  const size_t orphans =
+      std::ranges::count_if(spared, [&](const auto& each) { return owners[each.first] == 2; });
   kill(2);
   run_for(30ms);
   EXPECT_EQ(spares_used, orphans);
@@ -383,6 +229,20 @@ TEST_F(FiveMachines, LetAShunnedOneInheritWhenItIsOneOfThreeSurvivors) {
   EXPECT_EQ(count(Health::kShunned), 0);
 }
 
+TEST_F(FiveMachines, LeaveNothingToOneThatStuttersWhenAnotherOfFourPauses) {
+  kill(4);
+  machines[0].stopped_in_100_ms = 40ms;
+  run_for(5s);
+  for (int pause = 0; pause < 3; ++pause) {
+    for (const Duration stopped : {100ms, 0ms, 0ms, 0ms}) {
+      machines[1].stopped_in_100_ms = stopped;
+      run_for(500ms);
+      EXPECT_EQ(streams_on(0), 0);
+      EXPECT_EQ(machines[0].takeover->health(), Health::kShunned);
+    }
+  }
+}
+
 /// One machine has room for half of an equal share, and each other for `room` of one. Streams fall behind by
 /// what their machine lacks.
 struct ShortOfRoom : FiveMachines {
@@ -397,20 +257,30 @@ struct ShortOfRoom : FiveMachines {
       }
       run_for(100ms);
     }
+    fmt::print("{:.1f}% late; {} takeovers and {} hand-overs\n", 100 * late, takeovers, hand_overs);
     return late;
   }
 };
 
 TEST_F(ShortOfRoom, FewStreamsMoveWhenAllAreOverloaded) {
-  EXPECT_LE(late_in(300s, 1.1), 0.75);
-  EXPECT_LE(takeovers, 100);
-  EXPECT_LE(hand_overs, 250);
+  EXPECT_LE(late_in(300s, 1.1), 0.3);
+  EXPECT_LE(takeovers, 25);
+  EXPECT_LE(hand_overs, 50);
 }
 
 TEST_F(ShortOfRoom, OrWhenTheWeakMachineIsJustNeeded) {
-  EXPECT_LE(late_in(300s, 1.24), 0.65);
-  EXPECT_LE(takeovers, 140);
-  EXPECT_LE(hand_overs, 600);
+  EXPECT_LE(late_in(300s, 1.24), 0.25);
+  EXPECT_LE(takeovers, 90);
+  EXPECT_LE(hand_overs, 150);
+}
+
+TEST_F(ShortOfRoom, NothingIsLateIfTheNodesTellTheirSpeeds) {
+  for (Machine& machine : machines)
+    machine.takeover->on_node({.busy = 0.9, .speed = machine.id == 0 ? 0.5 : 1.24});
+  late_in(60s, 1.24);
+  takeovers = hand_overs = 0;
+  EXPECT_EQ(late_in(240s, 1.24), 0);
+  EXPECT_EQ(takeovers + hand_overs, 0);
 }
 
 TEST_F(ShortOfRoom, NothingIsLateIfItIsNot) {
@@ -550,4 +420,4 @@ TEST(Takeover, EveryStreamIsServedAndAllComeToRestWhateverHappened) {
 }
 
 }  // namespace
-}  // namespace seamgrid
+}  // namespace seamgrid::toy

@@ -44,7 +44,9 @@ struct Vitals {
   double speed = 0;     ///< See `NodeNews`.
   double jitter_ms = 0;
   double usual_speed = 0;  ///< In its cell, which `capacity` goes by.
-  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms, usual_speed)
+  double busy = 0;         ///< See `NodeNews`.
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms, usual_speed,
+            busy)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };
@@ -74,11 +76,10 @@ struct Beat {
   SG_FIELDS(vitals, claims_sum, claims, known_sum, hold_ups, votes)
 };
 
-/// For the stream's heir, in case the sender fails.
-struct SpareBaton {
-  StreamId stream = 0;
-  Blob state;
-  SG_FIELDS(stream, state)
+/// For the streams' heir, in case the sender fails.
+struct SpareBatons {
+  std::map<StreamId, Blob> states;
+  SG_FIELDS(states)
 };
 
 // A hand-over is these four, in this order.
@@ -119,8 +120,9 @@ struct RoomRequest {
   };
   std::vector<Choice> choices;  ///< The largest first. A request without any keeps the way back open.
   double most_load = 0;         ///< That the receiver may have with one of them.
+  double most_even_load = 0;    ///< And once its cell has evened that out.
   double usual_speed = 0;       ///< As in `Vitals`.
-  SG_FIELDS(choices, most_load, usual_speed)
+  SG_FIELDS(choices, most_load, most_even_load, usual_speed)
 };
 
 struct RoomAnswer {
@@ -129,6 +131,6 @@ struct RoomAnswer {
 };
 
 using TakeoverMail =
-    std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton, SpareBaton, RoomRequest, RoomAnswer>;
+    std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton, SpareBatons, RoomRequest, RoomAnswer>;
 
 }  // namespace seamgrid

@@ -31,8 +31,8 @@ struct TakeoverPolicy {
   static constexpr Duration kRestPerHeir = Ms(1);
   /// A stream's heir is sent a baton this often, since all that follows it would be decoded again. With many
   /// streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
-  static constexpr Duration kBatonEvery = Ms(200);
-  static constexpr Duration kRestPerBaton = Ms(2);
+  static constexpr Duration kBatonEvery = Ms(100);
+  static constexpr Duration kRestPerBaton = Ms(1);
   static constexpr Duration kCursorAge = Ms(1000);
   /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
   /// replica's promise carries a long tail of rounds.
@@ -44,6 +44,9 @@ struct TakeoverPolicy {
   /// A commit takes several trips. A correction comes in about 1.7 times this.
   static constexpr Duration kPromptCommit = Ms(20);
   static constexpr Duration kLongestDelay = Ms(2000);
+  /// A longer wait makes no more rounds late. So one long stall doesn't pass for worse than a machine that
+  /// always stutters.
+  static constexpr Duration kLongestStall = Ms(40);
   static constexpr Duration kLatenessMemory = Ms(2000);
   /// A peer is a mate if it shares more than this part of as many streams as any does.
   static constexpr double kMatesShare = 1.0 / 3;
@@ -77,15 +80,14 @@ struct TakeoverPolicy {
   static constexpr int kShortenedBy = 4;
   /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
   static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
-  /// A late machine that isn't shunned asks for ever less work while its streams are this late, which is 50
-  /// ms.
-  static constexpr double kMissing = 1.3;
-  static constexpr Duration kVigourFalls = Ms(4000);
-  static constexpr Duration kVigourReturns = Ms(30'000);
-  static constexpr double kLeastVigour = 0.2;
+  /// Less than a majority is left with all the streams only if that is so many, whose units would be less
+  /// busy than this.
+  static constexpr int kFewest = 2;
+  static constexpr double kRoomy = 0.6;
   /// A node's speed is a mean over this time. It changes its share of the work once it is off by this factor.
   static constexpr Duration kSpeedMemory = Ms(8000);
   static constexpr double kSpeedStep = 1.3;
+  static constexpr Duration kIdleSpeedMemory = Ms(30'000);
 
   // Steadiness: the mean delay of a generator's wake-ups, in ms, beside the steadiest machine's.
 

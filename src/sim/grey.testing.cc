@@ -57,7 +57,26 @@ void stall_later(const std::shared_ptr<BusyHost>& host) {
   });
 }
 
+void stop_later(const std::shared_ptr<BusyHost>& host, const std::function<bool()>& has_work) {
+  const bool is_long = has_work() && host->between(0, 1) < 0.05;
+  const Duration stop = from_seconds(is_long ? host->between(0.02, 0.08) : host->between(0.001, 0.01));
+  host->cluster.hold(stop, host->cluster.server(host->node).pause());
+  const double running = host->between(0, 2) * (1 / host->lost_share - 1);
+  host->cluster.world.after(from_seconds(to_seconds(stop) * (1 + running)),
+                            [weak = std::weak_ptr(host), has_work] {
+                              if (!weak.expired()) stop_later(weak.lock(), has_work);
+                            });
+}
+
 }  // namespace
+
+std::shared_ptr<void> crowded_host(Cluster& cluster, NodeId node, double lost_share,
+                                   const std::function<bool()>& has_work) {
+  const auto host = std::make_shared<BusyHost>(
+      BusyHost{cluster, node, std::mt19937_64(cluster.world.below(UINT32_MAX)), {}, lost_share});
+  stop_later(host, has_work);
+  return host;
+}
 
 std::shared_ptr<void> stutter(Cluster& cluster, NodeId node, Duration stopped, Duration period) {
   return start({cluster.world, [&server = cluster.server(node)] { return server.pause(); }, stopped, period});
