@@ -24,3 +24,31 @@ Nothing was wrong, missing or refused. Servers took 59 ns a defect and generator
 ## Threads that wait beside idle cores
 
 Question: why do they wait, and what can an unprivileged program do about it? It doesn't happen on the 32-core machine. One cell, on five machines, is enough to see.
+
+Their kernel is set to pack threads onto few cores, which is why idle ones aren't used. That is the machines' policy, and we leave it. What a program can choose is which of its own threads waits.
+A script changed the running threads' attributes in turns. The load was one cell's: 620 streams and 197M defects/s.
+
+Three Zen 5 machines of five, in jobs of 16 s. Each entry is one job's lag at p50 / p99 in ms, and the largest share that a host took of a machine.
+
+| Threads | First job | Second job |
+|---|---|---|
+| As they are | 39 / 132, 16% | 100 / 340, 31% |
+| The node's loops in real time, which needs privilege | 42 / 171, 28% | 37 / 171, 20% |
+| Each unit pinned to a core (four jobs) | 23 / 100, 5%; 49 / 289, 21% | 57 / 201, 24%; 52 / 664, 16% |
+| Units under `SCHED_IDLE` | 27 / 795, 18% | 22 / 257, 8% |
+| That, and pinned | 32 / 123, 25% | 14 / 40, 1% |
+
+Nine tenths of the first row's lag is the wait for an acknowledgement. The hosts' noise hides much, so the next test took turns every 4 s, within two jobs of 58 s. It had five Zen 4 machines,
+of which one's host took 65%. These are medians over 15 to 19 seconds each, of the timeline's figures, which run higher than a whole job's.
+
+| Units | p50 | p99 |
+|---|---|---|
+| As they are | 117 | 231 |
+| Pinned | 92 | 173 |
+| Niceness 10 | 68 | 129 |
+| Both | 71 | 127 |
+
+- **Chosen: niceness 5.** It takes three quarters as much weight off the units as 10 does, and leaves them a quarter of a core that a stranger's program wants, not a tenth. Pinning adds nothing to it.
+- **A spinning thread of the lowest rank on each core,** to keep cores from halting, made over half of all rounds late. The guess had been that waking a halted core was the cost.
+- Two more tests were wasted. In one the script died. In the other, three Zen 4 machines couldn't carry the load at all.
+- So the wall is CPU. With a rack lost and a machine slow, a cell's other three have 6.2 of 8 cores busy, and their hosts may take the rest.

@@ -32,3 +32,8 @@ workers and a network's tunnel pass the units, and short ones let the loops pass
   That may be why [300 µs](node-loop.md#what-held-the-tail) showed no gain.
 
 The node's loop gains nothing. It uses 40% of a core, so beside a unit it is often ahead of its share. Only less work on it helps.
+
+## When the machine is short
+
+The table above is of a machine that is 57% busy. At 80% and more, loops that share cores equally with seven units fall behind, and every stream waits for them.
+So units now have niceness 5, and bulk workers 15. [The runs](many-machines.md#threads-that-wait-beside-idle-cores) were on separate machines.

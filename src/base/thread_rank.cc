@@ -11,7 +11,8 @@ namespace {
 // From Linux 6.12 on, the shorter time slice goes first. The default is 1.4 to 3 ms with two cores or more.
 constexpr uint64_t kShortSliceNs = 1'000'000;
 constexpr uint64_t kLongSliceNs = 4'000'000;
-constexpr int kBackgroundNiceness = 10;
+constexpr int kComputingNiceness = 5;
+constexpr int kBackgroundNiceness = kComputingNiceness + 10;
 
 }  // namespace
 
@@ -25,6 +26,7 @@ void set_thread_rank(ThreadRank rank) {
       break;
     case ThreadRank::kComputes:
       attributes.sched_runtime = kLongSliceNs;
+      attributes.sched_nice += kComputingNiceness;
       break;
     case ThreadRank::kBackground:
       attributes.sched_runtime = 2 * kLongSliceNs;

@@ -8,8 +8,8 @@ namespace seamgrid {
 /// wait out its time slice. A thread without a rank comes after `kAnswers`. See journal/thread-ranks.md.
 enum class ThreadRank : uint8_t {
   kAnswers,     ///< Runs briefly and often, while an acknowledgement waits: the loops and the journal.
-  kComputes,    ///< Has a clock to keep up with, and keeps its full share of the cores.
-  kBackground,  ///< Gets a tenth of a core that another wants.
+  kComputes,    ///< Has a clock to keep up with, and gets a quarter of a core that a loop wants.
+  kBackground,  ///< Gets a tenth of a core that a computing thread wants.
   kSpare,       ///< Gets only what all others leave.
 };
 

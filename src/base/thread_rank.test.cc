@@ -21,7 +21,8 @@ TEST(ThreadRank, ChangesOnlyItsOwnThreadAndRaisesNoPriority) {
   };
   const std::pair<int, int> own = policy_and_niceness();
   EXPECT_EQ(with(ThreadRank::kAnswers), own);
-  EXPECT_EQ(with(ThreadRank::kBackground), std::pair(own.first, std::min(own.second + 10, 19)));
+  EXPECT_EQ(with(ThreadRank::kComputes), std::pair(own.first, std::min(own.second + 5, 19)));
+  EXPECT_EQ(with(ThreadRank::kBackground), std::pair(own.first, std::min(own.second + 15, 19)));
   EXPECT_EQ(with(ThreadRank::kSpare).first, SCHED_IDLE);
   EXPECT_EQ(policy_and_niceness(), own);
 }
