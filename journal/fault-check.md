@@ -966,6 +966,9 @@ Each run had a fresh seed, and ran once. **None had a violation**, no sweep had 
 | 53 of the 91 faults at `--scale 0.1`, part 1 | 14040001 | 18 | 726,387 | 2,392,258 | 2 |
 | Part 2, with `full-disk:3` | 2972002 | 18 | 660,838 | 2,215,978 | 2 |
 | Part 3, with `stuck-disk:3` | 10727003 | 17 | 666,410 | 2,092,766 | 2 |
+| The other 38 faults, part 1 | 5898007 | 13 | 496,873 | Not kept | Not kept |
+| Part 2 | 10013008 | 13 | 518,580 | Not kept | Not kept |
+| Part 3 | 32681009 | 12 | 462,473 | Not kept | Not kept |
 | 13 units a node, `load.toml` at scale 1, with `low_latency` for its small streams and two more under `ensemble` | 6456004 | 14 | 378,735 | 11,546,474 | 4 |
 | 3 units a node, 100 streams of `low_latency` with 1,000 rounds a second at distance 5 | 17540005 | 14 | 349,558 | 17,354,700 | 6 |
 | The former `full-disk:3`, which frees the disks with no restart | 10690006 | 1 | 104,746 | 241,166 | 1 |
