@@ -176,10 +176,11 @@ Crew::Census Crew::take_census(Time now) const {
 
 void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time now) {
   const bool has_room = others_have_room(usual, census, now);
+  const bool is_roomy = census.busy < Policy::kRoomy * census.fit;
   // Three of five may stall at once. A commit then waits for the quickest of them, and their own streams for
   // each.
-  const bool is_among_most = census.spare >= 1 && census.busy < Policy::kRoomy * Policy::kFewest &&
-                             census.stalling >= census.spare && lateness_.machine > Policy::kCalm.plus &&
+  const bool is_among_most = census.spare >= 1 && is_roomy && census.stalling >= census.spare &&
+                             lateness_.machine > Policy::kCalm.plus &&
                              lateness_.worst() > Policy::kKeepingUp &&
                              passes(lateness_, Policy::kLate, *usual_lateness(now, Rank::kBetter));
   const bool is_late = is_among_most || passes(lateness_, Policy::kLate, usual);
@@ -198,7 +199,8 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
   const bool has_place = now >= late_since_ + 2 * Policy::kBeat && census.fit >= Policy::kFewest &&
                          2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
-  if (health_ == Health::kLate && has_place && has_room) {
+  if (health_ == Health::kLate && has_place && has_room &&
+      (is_roomy || lateness_.worst() > Policy::kKeepingUp)) {
     health_ = Health::kShunned;
     probation_ = next_probation(probation_, probation_ + (now - freed_at_));
   }

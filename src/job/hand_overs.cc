@@ -132,7 +132,8 @@ void HandOvers::make_offers(Time now) {
   });
   const double least_jitter = crew_.least_jitter_ms(now);
   const auto seeks_calm = [&](const KnownStream& stream) {
-    return stream.is_fragile && crew_.jitter_ms() > Policy::kUnsteady.at(least_jitter);
+    return stream.is_fragile &&
+           (crew_.health() == Health::kLate || crew_.jitter_ms() > Policy::kUnsteady.at(least_jitter));
   };
   const auto may_go = [&](const KnownStream& stream) {
     const Duration rest = stream.is_fragile && stream.has_moved ? Policy::kFragileRests : Policy::kSettle;

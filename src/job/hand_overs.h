@@ -89,6 +89,10 @@ class HandOvers {
   /// The most work for its capacity that another may have with a stream of this one's, if the move is to even
   /// them out.
   double most_load_elsewhere(double own_work) const;
+  /// Its successor is about to bid.
+  bool is_accepted(StreamId stream) const {
+    return outgoing_.contains(stream) && outgoing_.at(stream).stage != Stage::kOffered;
+  }
   bool is_leaving(StreamId stream) const {
     return outgoing_.contains(stream) || streams_.promised.contains(stream);
   }

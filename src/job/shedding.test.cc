@@ -63,7 +63,7 @@ struct FiveCells : testing::Test, Crews {
     machines[6].stopped_in_100_ms = machines[12].stopped_in_100_ms = 40ms;
   }
 
-  double usual_load = 0.4;
+  double usual_load = 0.3;
 };
 
 TEST_F(FiveCells, EvenOutALostRackAndTwoSlowMachinesAndTheirReturn) {
@@ -85,7 +85,7 @@ TEST_F(FiveCells, EvenOutALostRackAndTwoSlowMachinesAndTheirReturn) {
 }
 
 TEST_F(FiveCells, ShedNothingWhileTheyHaveRoom) {
-  usual_load = 0.2;
+  usual_load = 0.15;
   lose_a_rack_and_slow_two();
   EXPECT_GT(fullest_after(10s), 1.2);
   EXPECT_EQ(replicas_moved, 0);

@@ -422,7 +422,9 @@ void Takeover::send_beats(Time now) {
   for (const KnownStream* const stream : streams_.held) {
     const Duration waited = std::min(stream->spell->waited, Policy::kLongestDelay);
     const std::vector<NodeId>& replicas = stream->record.replicas;
-    if (waited < Policy::kBeat || (!crew_.is_to_blame() && crew_.has_majority_of(replicas, now))) continue;
+    // Its heir's bid would meet its successor's, and each might win an end.
+    const bool is_to_blame = crew_.is_to_blame() && !hand_overs_.is_accepted(stream->record.id);
+    if (waited < Policy::kBeat || (!is_to_blame && crew_.has_majority_of(replicas, now))) continue;
     for (const NodeId node : replicas)
       beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
   }

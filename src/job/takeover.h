@@ -50,7 +50,7 @@ class Takeover {
   void tick(Time now);
 
   Health health() const { return crew_.health(); }
-  bool is_slow() const { return health() >= Health::kLate || crew_.has_slow_disk(); }
+  bool is_slow() const { return health() >= Health::kLate || crew_.has_slow_disk() || crew_.capacity() < 1; }
 
  private:
   /// What this generator has seen of a stream. Times are by `awake`.

@@ -135,6 +135,7 @@ TEST_F(FiveMachines, GiveHalfTheWorkToThoseThatAreHalfAsFast) {
     machine.takeover->on_node({.speed = (machine.id < 2 ? 5e6 : 1e7) * (1 + 0.03 * machine.id)});
   run_for(40s);
   for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id) / (id < 2 ? 0.625 : 1.25), 1, 0.25);
+  for (const Machine& machine : machines) EXPECT_EQ(machine.takeover->is_slow(), machine.id < 2);
   EXPECT_EQ(moves_in(60s), 0);
 }
 
@@ -196,6 +197,23 @@ TEST_F(FiveMachines, TryItNoMoreWhileItsWakeUpsAreDelayed) {
   machines[2].misses_ticks = false;
   run_for(40s);
   EXPECT_GT(work_on(2), 0.75);
+}
+
+TEST_F(FiveMachines, ThatAreBusyShunASecondOnlyIfItIsFarBehind) {
+  for (Machine& machine : machines) machine.takeover->on_node({.busy = 0.35});
+  for (StreamRecord& stream : streams) stream.reserved_bytes = stream.job_stream % 7 == 0 ? 1000 : 100;
+  for (NodeId id = 0; id < 5; ++id) follow(id);
+  for (const NodeId id : {1, 2}) {
+    machines[id].delay = 22ms;
+    run_for(4s);
+  }
+  EXPECT_EQ(streams_on(1), 0);
+  EXPECT_GT(work_on(2), 0.5);
+  for (size_t large = 0; large < streams.size(); large += 7)
+    EXPECT_TRUE(owners[large] != 2 || large % 5 != 2) << "it keeps a large window of its own";
+  machines[2].delay = 40ms;
+  run_for(1s);
+  EXPECT_EQ(streams_on(2), 0);
 }
 
 TEST_F(FiveMachines, ShunBothOfTwoThatAreLate) {

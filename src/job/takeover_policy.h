@@ -80,10 +80,12 @@ struct TakeoverPolicy {
   static constexpr int kShortenedBy = 4;
   /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
   static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
-  /// Less than a majority is left with all the streams only if that is so many, whose units would be less
-  /// busy than this.
+  /// Units take under half of a machine's CPU time, so one whose units are busier than this is nearly full.
+  /// The others are filled beyond it only for a machine that doesn't keep up, and only if they are a
+  /// majority.
+  static constexpr double kRoomy = 0.5;
+  /// So many fit machines are always left.
   static constexpr int kFewest = 2;
-  static constexpr double kRoomy = 0.6;
   /// A node's speed is a mean over this time. It changes its share of the work once it is off by this factor.
   static constexpr Duration kSpeedMemory = Ms(8000);
   static constexpr double kSpeedStep = 1.3;
@@ -106,7 +108,7 @@ struct TakeoverPolicy {
   static constexpr double kSlack = 0.15;
   /// Once its units are this busy, the fullest machine limits the load that all can hold, and the slack is
   /// less.
-  static constexpr double kBusy = 0.4;
+  static constexpr double kBusy = 0.3;
   static constexpr double kSlackWhenBusy = 0.06;
   /// A stream with less than this part of its machine's work is small.
   static constexpr double kSmallShare = 0.01;
@@ -137,7 +139,7 @@ struct TakeoverPolicy {
   /// Each stream that it names has at most this part of the last one's work.
   static constexpr double kChoiceStep = 0.75;
 
-  static_assert(kSlackWhenBusy < kSlack && kOfferLifetime < kPromiseLifetime);
+  static_assert(kSlackWhenBusy < kSlack && kBusy < kRoomy && kOfferLifetime < kPromiseLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
