@@ -108,11 +108,13 @@ struct AsioLoop::Reactor {
   void listen() {
     watch.wait([this] { listen(); });
   }
-  void poll() {
+  template <class After>
+  void poll(const After& after_each) {
     int count = 0;
     for (; count < kMostHandlersInARow; count++) {
       KeptTime::forget();
       if (io.poll_one() == 0) break;
+      after_each();
     }
     is_drained = count < kMostHandlersInARow;
   }
@@ -129,8 +131,10 @@ struct AsioLoop::Reactor {
   bool is_drained = true;  ///< By the last `poll`, and the writes since.
 };
 
-AsioLoop::AsioLoop()
-    : inbox_(std::make_shared<Inbox>()), reactor_(std::make_unique<Reactor>(inbox_->waker)) {}
+AsioLoop::AsioLoop(Duration stretch)
+    : stretch_(stretch),
+      inbox_(std::make_shared<Inbox>()),
+      reactor_(std::make_unique<Reactor>(inbox_->waker)) {}
 
 AsioLoop::~AsioLoop() {
   // They may own things that need the `io_context`.
@@ -169,7 +173,7 @@ void AsioLoop::run() {
   StallLog stalls;
   Time due = Time::max();
   for (stopped_ = false; !stopped_;) {
-    const Time start = Clock::now();
+    const Time start = stretch_start_ = Clock::now();
     stalls.begin(std::exchange(due, Time::max()));
     turn(stalls);
     stalls.end("a turn");
@@ -195,7 +199,7 @@ void AsioLoop::rest_until(Time end, StallLog& stalls) {
     if (inbox_->hurried_tasks.pop_all(run_task) == 0) continue;
     if (interlude_task_) run_task(interlude_task_);
     stalls.step("tasks");
-    finish_turn(stalls);
+    finish_turn(&stalls);
     stalls.end("an interlude");
   }
 }
@@ -212,9 +216,21 @@ void AsioLoop::sleep() {
 }
 
 void AsioLoop::turn(StallLog& stalls) {
-  reactor_->poll();  // First, so that no timeout overlooks an answer that has come.
+  const auto run_posted_tasks = [this] {
+    inbox_->tasks.pop_all([this](const Task& task) {
+      run_task(task);
+      if (owes_answers()) answer_in_mid_turn();
+    });
+  };
+  // First, so that no timeout overlooks an answer that has come.
+  reactor_->poll([&] {
+    if (!owes_answers()) return;
+    stretch_start_ = Clock::now();
+    run_posted_tasks();
+    answer_in_mid_turn();
+  });
   stalls.step("sockets");
-  inbox_->tasks.pop_all(run_task);
+  run_posted_tasks();
   while (sem_trywait(&inbox_->hurry) == 0) {
   }
   inbox_->hurried_tasks.pop_all(run_task);
@@ -222,16 +238,25 @@ void AsioLoop::turn(StallLog& stalls) {
   for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now;)
     timers_.begin()->second->fire();
   stalls.step("timers");
-  finish_turn(stalls);
+  finish_turn(&stalls);
 }
 
-void AsioLoop::finish_turn(StallLog& stalls) {
+bool AsioLoop::owes_answers() const { return Clock::now() - stretch_start_ >= stretch_; }
+
+void AsioLoop::answer_in_mid_turn() {
+  inbox_->hurried_tasks.pop_all(run_task);
+  if (interlude_task_) run_task(interlude_task_);
+  finish_turn(nullptr);
+  stretch_start_ = Clock::now();
+}
+
+void AsioLoop::finish_turn(StallLog* stalls) {
   while (!deferred_.empty()) {
     for (const Task& task : std::exchange(deferred_, {})) run_task(task);
   }
-  stalls.step("deferred");
+  if (stalls != nullptr) stalls->step("deferred");
   if (write_what_is_due(reactor_->io) || !deferred_.empty()) reactor_->is_drained = false;
-  stalls.step("sending");
+  if (stalls != nullptr) stalls->step("sending");
 }
 
 }  // namespace seamgrid

@@ -15,7 +15,9 @@ class StallLog;
 /// The real `Loop`, on Asio. Only its own thread touches the `io_context`, so it never sleeps on a lock.
 class AsioLoop final : public Loop {
  public:
-  AsioLoop();
+  /// A turn with a backlog stops after each `stretch` to answer what it has handled. Its timers still come
+  /// last.
+  explicit AsioLoop(Duration stretch = std::chrono::milliseconds(2));
   ~AsioLoop() override;
 
   /// A handler or a task reads the clock once, so time stands still within it, as in the simulator.
@@ -51,15 +53,20 @@ class AsioLoop final : public Loop {
   using Timers = std::multimap<Time, ListedTimer*>;
 
   void turn(StallLog& stalls);
-  void finish_turn(StallLog& stalls);
+  void finish_turn(StallLog* stalls);
+  /// Whether it has worked for a stretch since it last answered.
+  bool owes_answers() const;
+  void answer_in_mid_turn();
   /// With interludes, unless one leaves more to write.
   void rest_until(Time end, StallLog& stalls);
   /// Until there is anything to do.
   void sleep();
 
+  const Duration stretch_;
   Duration least_period_{};
   Duration longest_turn_{};
   Duration cpu_time_{};
+  Time stretch_start_;
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
   Timers timers_;  ///< Those that are set.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
 #include <ctime>
 #include <semaphore>
 #include <thread>
@@ -26,7 +28,7 @@ TEST(AsioLoop, NeverSleepsThroughAPost) {
 }
 
 TEST(AsioLoop, DefersToTheEndOfTheTurn) {
-  AsioLoop loop;
+  AsioLoop loop(1h);
   std::vector<int> order;
   loop.post([&] { loop.defer([&] { order.push_back(2), loop.stop(); }); });
   loop.post([&] { order.push_back(1); });
@@ -78,7 +80,7 @@ TEST(AsioLoop, TimeMovesOnlyBetweenTasksAndOnOtherThreads) {
 }
 
 TEST(AsioLoop, AnInterludeWritesButTakesOnNothing) {
-  AsioLoop loop;
+  AsioLoop loop(1h);
   std::shared_ptr<Connection> server;
   std::vector<std::string> order;
   const Listener listener(loop.io(), {"127.0.0.1", 0}, nullptr, [&](std::shared_ptr<Connection> accepted) {
@@ -119,6 +121,24 @@ TEST(AsioLoop, TellsItsLongestTurnOnce) {
   loop.run();
   EXPECT_GE(loop.take_longest_turn(), 10ms);
   EXPECT_EQ(loop.take_longest_turn(), 0ms);
+}
+
+TEST(AsioLoop, ALongTurnAnswersAsItGoesAndFiresTimersLast) {
+  AsioLoop loop(0ms);
+  std::string order;
+  const auto slow = [&](char name) {
+    return [&, name] {
+      order += name;
+      loop.defer([&] { order += '.'; });
+    };
+  };
+  for (const char name : {'a', 'b'}) asio::post(loop.io(), slow(name));
+  for (const char name : {'1', '2'}) loop.post(slow(name));
+  loop.post_at_once([&] { order += '!'; });
+  const auto timer = loop.make_timer([&] { order += 't', loop.stop(); });
+  timer->set(loop.now());
+  loop.run();
+  EXPECT_EQ(order, "a1!..2.b.t");
 }
 
 }  // namespace
