@@ -28,3 +28,22 @@ The same script showed what we hadn't looked for. With packets of 60 KB, a new l
 |---|---|
 | The system's window | 9,662, 2,201 and 1,278 ms |
 | Opened to 1 MiB at once (`--first_window`; chosen) | Under 25 ms in each |
+
+## What the log showed
+
+One cell of the big night ran on five machines that were short of CPU, under Reno and BBR alike. The three largest kinds of stall in one run, as means:
+
+| Thread and step | Count | Took, ms | Ran | Waited for a core | Page faults |
+|---|---|---|---|---|---|
+| A socket thread, reading | 4,715 | 30 | 11 | 14 | 2 |
+| The journal, writing | 2,131 | 58 | 10 | 9 | 97 |
+| The node's loop, on what sockets had read | 2,200 | 23 | 8 | 11 | 1 |
+
+Each turned a short wait into a long one.
+
+- A turn took up to 64 reads of 256 KiB before it wrote any acknowledgement or correction. It now answers every 2 ms. Shorter turns would do that too, but a timeout could then overlook an answer that had come.
+  On four overloaded cores, five runs each way showed no clear difference: the p99 of acknowledgements was 49 to 103 ms before and 21 to 111 after. One link there brings a sixth of the bytes.
+- A frame over 2 MiB, which is 13 ms of that load, was laid out in fresh memory, copied, and written 2 MiB at a time. So the next was larger still. The buffer now holds 32 MiB.
+
+Two more came from reading, and weren't timed. The cache counts discarded batches, so it covered only 1.7 s of that load, and lost the start of a slow stream's window of 3 s. A stream that holds little now stays in it.
+And the scrubber read 2 MB/s of batches that were about to be discarded, in bursts of small reads. A pass now leaves out what is written during it.

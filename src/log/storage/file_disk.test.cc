@@ -51,6 +51,16 @@ TEST_F(FileDiskTest, KeepsSegmentsAcrossRuns) {
   EXPECT_EQ(whole.slice(kDiskBlock, large.size()), large);
 }
 
+TEST_F(FileDiskTest, WritesMoreThanItsOwnBufferHolds) {
+  reopen();
+  Bytes bytes;
+  while (bytes.size() <= size_t{32} << 20)
+    bytes.insert(bytes.end(), large.view().begin(), large.view().end());
+  const Blob huge(std::move(bytes));
+  ASSERT_EQ(write(1, 0, huge), "");
+  EXPECT_TRUE(disk->read_now({1, 0, static_cast<uint32_t>(huge.size())}) == huge);
+}
+
 TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   reopen();
   ASSERT_EQ(write(1, 0, small), "");

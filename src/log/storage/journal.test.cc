@@ -57,6 +57,13 @@ TEST_F(JournalTest, ReplaysWhatWasSynced) {
   }
 }
 
+TEST_F(JournalTest, AFastStreamPushesNoSlowOneOutOfMemory) {
+  append(1);
+  for (int i = 0; i < 40; ++i) append(2, 1000);
+  EXPECT_TRUE(store.find(1)->slot(0).payload);
+  EXPECT_FALSE(store.find(2)->slot(30).payload);
+}
+
 TEST_F(JournalTest, TellsATornTailFromALostFrame) {
   for (int i = 0; i < 4; ++i) append(1);
   const sim::Platter whole = platter;

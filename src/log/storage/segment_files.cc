@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -71,9 +70,6 @@ Blob read_at(const Fd& file, const Location& location, int& error) {
   bytes.resize(size);
   return Blob(std::move(bytes));
 }
-
-// NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the advice must come before the first touch.
-SegmentFiles::Staging::Staging() { madvise(this, sizeof(*this), MADV_HUGEPAGE); }
 
 /// Waits out a lack of room or of descriptors, which loses nothing. `call` is a system call.
 template <class Call>
@@ -262,7 +258,7 @@ void SegmentFiles::open_for_writing(uint64_t segment, int flags) {
 void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes) {
   for (size_t done = 0; done < bytes.size(); done += kStagingBytes) {
     const size_t size = std::min(bytes.size() - done, kStagingBytes);
-    std::memcpy(staging_->bytes.data(), &bytes[done], size);
+    std::memcpy(staging_.get(), &bytes[done], size);
     write_staged(file, path, offset + done, size);
   }
 }
@@ -270,7 +266,7 @@ void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, Byt
 void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset, size_t size) {
   for (size_t done = 0; done < size;)
     done +=
-        persist(path, [&] { return pwrite(file.get(), &staging_->bytes[done], size - done, offset + done); });
+        persist(path, [&] { return pwrite(file.get(), staging_.get() + done, size - done, offset + done); });
 }
 
 void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& stalls) {
@@ -294,7 +290,7 @@ void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& s
     stalls.step("allocating");
   }
   if (location.size <= kStagingBytes) {
-    fill(std::span(staging_->bytes).first(location.size));
+    fill({staging_.get(), location.size});
     stalls.step("laying out");
     write_staged(current_, path, location.offset, location.size);
   } else {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
 
+#include "base/huge_pages.h"
 #include "base/stall_log.h"
 #include "log/disk.h"
 
@@ -41,12 +41,9 @@ class SegmentFiles {
   void put_back_removed();
 
  private:
-  /// Direct writes need aligned memory. As one huge page it is quicker to pin, and to hand to the device.
-  static constexpr size_t kStagingBytes = size_t{2} << 20;
-  struct alignas(kStagingBytes) Staging {
-    Staging();
-    std::array<uint8_t, kStagingBytes> bytes;
-  };
+  /// Direct writes need aligned memory. As huge pages it is quicker to pin, and to hand to the device. It
+  /// holds what comes in a long stall, since fresh memory would make the next write stall too.
+  static constexpr size_t kStagingBytes = size_t{32} << 20;
 
   Path path_of_spare(int spare) const;
   Path path_of_reserve(int part) const;
@@ -75,7 +72,7 @@ class SegmentFiles {
   size_t reserved_ = 0;
   std::atomic<bool> is_freeing_ = false;
   mutable bool lacks_reserve_ = false;
-  std::unique_ptr<Staging> staging_ = std::make_unique<Staging>();
+  const std::shared_ptr<uint8_t[]> staging_ = map_huge_pages(kStagingBytes);
 };
 
 /// Reads up to the file's end. On an error it stops there, and sets `error` to `errno`.

@@ -334,14 +334,19 @@ void Store::cache(const Cached& cached) {
 void Store::flush() {
   journal_.submit();
   constexpr int kMostPinned = 4;  // Enough to get past them in time, without circling over them.
-  for (int pinned = 0; cached_bytes_ > options_.cache_bytes && pinned < kMostPinned;) {
+  constexpr int kMostSpared = 4096;
+  for (int pinned = 0, spared = 0;
+       cached_bytes_ > options_.cache_bytes && pinned < kMostPinned && spared < kMostSpared;) {
     const Cached oldest = cached_.front();
     cached_.pop_front();
     cached_bytes_ -= oldest.cost;
     Replica* replica = find(oldest.stream);
     Slot* slot = replica != nullptr ? replica->find(oldest.index) : nullptr;
-    if (slot == nullptr) continue;
-    if (oldest.index < replica->commit() && slot->frame <= journal_.synced_frame()) {
+    if (slot == nullptr || !slot->payload) continue;
+    if (replica->cost_from(replica->first()) <= options_.cache_bytes / 2 / replicas_.size()) {
+      cache(oldest);  // Or fast streams would push a slow one's window out before it was whole.
+      spared++;
+    } else if (oldest.index < replica->commit() && slot->frame <= journal_.synced_frame()) {
       slot->payload.reset();
     } else {
       cache(oldest);
