@@ -13,6 +13,7 @@ struct EtcdEntry {
   uint64_t created = 0;  ///< The revision that created the key.
   uint64_t written = 0;  ///< The revision that last wrote or deleted it.
   bool deleted = false;  ///< Only among changes.
+  SG_FIELDS(key, value, created, written, deleted)
 };
 
 struct EtcdListing {

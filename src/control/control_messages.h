@@ -40,9 +40,20 @@ struct AcceptLosses {
   SG_FIELDS(former_holders, named)
 };
 
+/// From a node, for what a member of etcd wrote after one revision and up to another. The answer is
+/// `std::vector<EtcdEntry>`. Earlier releases refuse it. See `WriteRelay`.
+struct AskWrites {
+  uint64_t etcd_member = 0;
+  uint64_t after = 0;
+  uint64_t through = 0;
+  SG_FIELDS(etcd_member, after, through)
+};
+
 struct ControlRequest {
   std::string cluster;  ///< The cluster's name.
-  std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest> body;
+  std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest,
+               AskWrites>
+      body;
   SG_FIELDS(cluster, body)
 };
 

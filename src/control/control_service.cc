@@ -92,6 +92,10 @@ Bytes ControlService::answer(const HttpRequest& http) const {
       throw Unavailable("it has yet to read the catalog");
     return backend_.jobs(caller, *wanted);
   }
+  if (const auto* wanted = std::get_if<AskWrites>(&request.body)) {
+    if (caller.role != Caller::Role::kNode) throw Error("only a node may follow the catalog");
+    return pack(backend_.writes(*wanted));
+  }
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
     const auto* const order = std::get_if<RebuildCatalog>(&request.body);

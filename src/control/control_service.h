@@ -2,6 +2,7 @@
 
 #include <semaphore>
 
+#include "catalog/keys.h"
 #include "control/control_client.h"
 #include "control/http_server.h"
 
@@ -23,6 +24,7 @@ class ControlService {
     std::function<void(const RebuildCatalog&)> rebuild;
     std::function<void(const AcceptLosses&)> accept_losses;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;
+    std::function<std::vector<EtcdEntry>(const AskWrites&)> writes;
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);

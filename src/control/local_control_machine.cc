@@ -80,7 +80,9 @@ std::unique_ptr<EtcdServer> LocalControlMachine::make_etcd_server(const Admits& 
   return std::make_unique<EtcdProcess>(cluster_.node(self_), tls_, control_dir_, admits);
 }
 
-std::unique_ptr<Etcd> LocalControlMachine::make_etcd_client() { return std::make_unique<EtcdGateway>(tls_); }
+std::unique_ptr<Etcd> LocalControlMachine::make_etcd_client() {
+  return std::make_unique<EtcdGateway>(tls_, &relay_);
+}
 
 std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, Member>& nodes) {
   return surveyor_.survey(nodes);
@@ -130,6 +132,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .rebuild = backend.rebuild,
                                        .accept_losses = backend.accept_losses,
                                        .jobs = std::bind_front(&JobService::answer, host),
+                                       .writes = std::bind_front(&WriteRelay::answer, &relay_),
                                    });
 }
 

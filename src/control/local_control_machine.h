@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/control_machine.h"
+#include "control/etcd/write_relay.h"
 #include "control/local_access.h"
 #include "control/surveyor.h"
 #include "control/write_meter.h"
@@ -45,6 +46,7 @@ class LocalControlMachine final : public ControlMachine {
   DataDirectory directory_;
   const ControlClient peers_;
   Surveyor surveyor_{peers_};
+  WriteRelay relay_{self_, peers_};
   const MakeJobs make_jobs_;
   JobService* jobs_ = nullptr;
   WriteMeter writes_{threads_};

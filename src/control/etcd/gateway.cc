@@ -6,6 +6,8 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "control/etcd/write_relay.h"
+
 // The gateway leaves out fields that are false, zero or empty, writes 64-bit integers as strings, and ignores
 // request fields that it doesn't know. So every field sent from here is exercised by a test on a real etcd.
 
@@ -72,8 +74,15 @@ Address client_address(const Member& node) { return {node.host, node.etcd_port};
 /// Collects the writes that one etcd streams to it, on a thread of its own.
 class EtcdGateway::Watch {
  public:
-  Watch(const Address& server, const TlsIdentity& tls, const std::string& prefix, uint64_t after)
-      : server_(server), taken_(after), received_(after), http_(server, tls) {
+  /// It gives the writes to `relay` too, if there is one. From `yields_from` on, it ends once many wait.
+  Watch(const Address& server, const TlsIdentity& tls, const std::string& prefix, uint64_t after,
+        WriteRelay* relay, Time yields_from)
+      : server_(server),
+        relay_(relay),
+        yields_from_(yields_from),
+        taken_(after),
+        received_(after),
+        http_(server, tls) {
     Json request = range_of(prefix);
     // etcd leaves out the deletions of the revision that it has compacted up to, and doesn't say so. From one
     // earlier, it refuses instead. 0 would mean now.
@@ -96,6 +105,11 @@ class EtcdGateway::Watch {
   bool continues(const Address& server, uint64_t after) {
     const std::lock_guard lock(mutex_);
     return !ended_ && server == server_ && after == taken_;
+  }
+
+  bool has_yielded() {
+    const std::lock_guard lock(mutex_);
+    return has_yielded_;
   }
 
   bool is_quiet() {
@@ -127,28 +141,34 @@ class EtcdGateway::Watch {
       }
       const std::lock_guard lock(mutex_);
       std::erase_if(writes, [&](const EtcdEntry& write) { return write.written <= received_; });
+      if (relay_ != nullptr && !writes.empty())
+        relay_->add(number(result.at("header"), "member_id"), received_, writes);
       if (!writes.empty()) received_ = writes.back().written;
       std::ranges::move(writes, std::back_inserter(writes_));
+      has_yielded_ = writes_.size() >= WriteRelay::Policy::kManyWrites && Clock::now() >= yields_from_;
       signal_.notify_all();
-      return !result.value("canceled", false);
+      return !has_yielded_ && !result.value("canceled", false);
     } catch (const std::exception&) {
       return false;
     }
   }
 
   const Address server_;
+  WriteRelay* const relay_;
+  const Time yields_from_;
   std::mutex mutex_;
   std::condition_variable signal_;
   // Invariant: `writes_` holds all after the first of these revisions and up to the second.
   uint64_t taken_;
   uint64_t received_;
   std::deque<EtcdEntry> writes_;
+  bool has_yielded_ = false;
   bool ended_ = false;
   HttpClient http_;
   std::jthread thread_;
 };
 
-EtcdGateway::EtcdGateway(TlsIdentity tls) : tls_(std::move(tls)) {}
+EtcdGateway::EtcdGateway(TlsIdentity tls, WriteRelay* relay) : tls_(std::move(tls)), relay_(relay) {}
 
 EtcdGateway::~EtcdGateway() = default;
 
@@ -182,6 +202,7 @@ EtcdListing EtcdGateway::list(const Member& at, const EtcdQuery& query) {
     }
     if (listing.revision == 0)
       listing = {number(reply["header"], "revision"), number(reply["header"], "raft_term"), {}};
+    listed_by_ = {client_address(at), number(reply["header"], "member_id")};
     for (const Json& pair : reply["kvs"]) listing.entries.push_back(entry_in(pair));
     if (!reply.value("more", false)) return listing;
     request["key"] = to_base64(listing.entries.back().key + '\0');
@@ -216,10 +237,32 @@ void EtcdGateway::barrier(const Member& at) {
 
 std::optional<std::vector<EtcdEntry>> EtcdGateway::changes(const Member& at, const std::string& prefix,
                                                            uint64_t after, uint64_t through) {
-  if (!watch_ || !watch_->continues(client_address(at), after)) {
-    watch_ = std::make_unique<Watch>(client_address(at), tls_, prefix, after);
+  // The second turn is for a watch that has yielded short of `through`.
+  for (int turn = 0;; ++turn) {
+    if (watch_ && watch_->has_yielded()) {
+      watch_.reset();
+      relays_until_ = Clock::now() + WriteRelay::Policy::kCalmAfter;
+    }
+    if (auto relayed = relayed_changes(at, after, through)) return relayed;
+    if (!watch_ || !watch_->continues(client_address(at), after)) {
+      const Time yields_from = relay_ != nullptr && at.id != relay_->self() ? watches_until_ : Time::max();
+      watch_.reset();
+      watch_ = std::make_unique<Watch>(client_address(at), tls_, prefix, after, relay_, yields_from);
+    }
+    if (auto taken = watch_->take(through); taken || !watch_->has_yielded() || turn == 1) return taken;
   }
-  return watch_->take(through);
+}
+
+std::optional<std::vector<EtcdEntry>> EtcdGateway::relayed_changes(const Member& at, uint64_t after,
+                                                                   uint64_t through) {
+  using Policy = WriteRelay::Policy;
+  if (Clock::now() >= relays_until_ || at.id == relay_->self()) return std::nullopt;
+  if (through <= after) return std::vector<EtcdEntry>();
+  const auto& [address, etcd_member] = listed_by_;
+  auto writes = address == client_address(at) ? relay_->ask(at, {etcd_member, after, through}) : std::nullopt;
+  relays_until_ = writes ? Clock::now() + Policy::kCalmAfter : Time::min();
+  if (!writes) watches_until_ = Clock::now() + Policy::kRestAfterFailure;
+  return writes;
 }
 
 bool EtcdGateway::may_have_changes() { return !watch_ || !watch_->is_quiet(); }

@@ -8,10 +8,14 @@
 
 namespace seamgrid {
 
+class WriteRelay;
+
 /// Speaks to etcd through its JSON gateway, on connections that it keeps.
 class EtcdGateway final : public Etcd {
  public:
-  explicit EtcdGateway(TlsIdentity tls);
+  /// With a `relay`, which must outlive this, it takes many changes from the node of the etcd that it
+  /// follows.
+  explicit EtcdGateway(TlsIdentity tls, WriteRelay* relay = nullptr);
   ~EtcdGateway() override;
 
   EtcdListing list(const Member& at, const EtcdQuery& query) override;
@@ -36,9 +40,17 @@ class EtcdGateway final : public Etcd {
   nlohmann::json call(const Member& at, const std::string& method, const nlohmann::json& request,
                       Duration timeout);
 
+  /// Nothing if it should watch instead.
+  std::optional<std::vector<EtcdEntry>> relayed_changes(const Member& at, uint64_t after, uint64_t through);
+
   const TlsIdentity tls_;
+  WriteRelay* const relay_;
   std::map<Address, HttpClient> connections_;
   std::unique_ptr<Watch> watch_;
+  /// Who answered the last `list`. A revision means something only with that member of etcd.
+  std::pair<Address, uint64_t> listed_by_;
+  Time relays_until_ = Time::min();
+  Time watches_until_ = Time::min();  ///< However many writes there are.
 };
 
 }  // namespace seamgrid

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "catalog/plans.h"
 #include "control/etcd/process.h"
+#include "control/etcd/write_relay.h"
 #include "control/free_ports.h"
 #include "control/http_server.h"
 
@@ -110,6 +111,79 @@ TEST_F(RealEtcd, AListingIsWholeThroughAGatewayThatBoundsItsReplies) {
   const EtcdListing listing = EtcdGateway({}).list(front, {.prefix = "k/", .timeout = kPatience});
   ASSERT_EQ(listing.entries.size(), kKeys);
   for (size_t i = 0; i < kKeys; ++i) EXPECT_EQ(listing.entries[i].key, writes[i].key);
+}
+
+/// The node of that etcd, and another that follows it.
+class RelayedEtcd : public RealEtcd {
+ protected:
+  RelayedEtcd() {
+    write({{.key = "k/first", .value = "", .blind = true}});
+    seen = revision();
+    voter.changes(node, "k/", seen, seen);
+  }
+
+  /// Makes three transactions of so many writes, and expects the follower to get what etcd tells the voter.
+  void expect_to_follow(size_t writes_in_each) {
+    for (const auto& value : std::vector<std::optional<std::string>>{"made", "changed", std::nullopt}) {
+      std::vector<EtcdWrite> writes(writes_in_each, {.value = value, .blind = true});
+      for (size_t i = 0; i < writes.size(); ++i) writes[i].key = fmt::format("k/{}", i);
+      write(writes);
+    }
+    const uint64_t through = follower.list(node, {.prefix = "none", .timeout = kPatience}).revision;
+    const std::vector<EtcdEntry> expected = voter.changes(node, "k/", seen, through).value();
+    EXPECT_GE(expected.size(), 3 * writes_in_each);
+    EXPECT_EQ(pack(follower.changes(node, "k/", std::exchange(seen, through), through).value()),
+              pack(expected));
+  }
+
+  uint64_t seen = 0;
+  std::atomic<size_t> relayed = 0;
+  std::atomic<bool> refuses = false;
+  const ControlClient peers{ClusterFile{}, {}};
+  WriteRelay voters_relay{node.id, peers};
+  WriteRelay followers_relay{node.id + 1, peers};
+  EtcdGateway voter{{}, &voters_relay};
+  EtcdGateway follower{{}, &followers_relay};
+  const HttpServer control_port{
+      {node.host, node.control_port}, {}, std::bind_front(&RelayedEtcd::answer, this)};
+
+ private:
+  HttpReply answer(const HttpRequest& request) {
+    if (refuses) return {kHttpRefused};
+    const auto writes =
+        voters_relay.answer(std::get<AskWrites>(unpack<ControlRequest>(bytes_of(request.body)).body));
+    relayed += writes.size();
+    return {200, std::string(text_of(pack(writes)))};
+  }
+};
+
+TEST_F(RelayedEtcd, ManyWritesComeFromTheVotersNodeAndFewFromEtcd) {
+  expect_to_follow(1);
+  EXPECT_EQ(relayed, 0);
+  expect_to_follow(100);
+  EXPECT_GE(relayed, 300);
+  expect_to_follow(1);
+}
+
+TEST_F(RelayedEtcd, AllComeFromEtcdIfItsNodeRefuses) {
+  refuses = true;
+  expect_to_follow(100);
+  expect_to_follow(100);
+}
+
+TEST(WriteRelay, GivesNoWritesOfAnotherMemberOrAcrossAGap) {
+  const ControlClient peers(ClusterFile{}, {});
+  WriteRelay relay(0, peers);
+  relay.add(7, 10, {{.written = 11}, {.written = 12}, {.written = 12}});
+  relay.add(7, 12, {{.written = 13}, {.written = 14}});
+  EXPECT_EQ(relay.answer({7, 11, 13}).size(), 3);
+  EXPECT_THROW(relay.answer({7, 9, 13}), Unavailable);
+  EXPECT_THROW(relay.answer({8, 11, 13}), Unavailable);
+  relay.add(7, 15, {{.written = 16}});
+  EXPECT_THROW(relay.answer({7, 14, 16}), Unavailable);
+  relay.add(7, 16, {{.value = std::string(WriteRelay::Policy::kMostBytes + 1, 'x'), .written = 17}});
+  EXPECT_THROW(relay.answer({7, 15, 17}), Unavailable);
+  EXPECT_EQ(relay.answer({7, 16, 17}).size(), 1);
 }
 
 TEST_F(RealEtcd, AFileShrinksToWhatIsInUse) {

@@ -148,6 +148,7 @@ class EtcdSupervisor {
   std::optional<Time> restless_since_;  ///< Since when it hasn't been at rest.
   std::set<NodeId> voters_;             ///< Of the last quorum.
   size_t endpoint_turn_ = 0;            ///< Spreads the nodes that have no etcd over those that have.
+  size_t voters_at_choice_ = 0;         ///< When it last chose among those.
   Time next_twin_check_;
   size_t witness_turn_ = 0;
 

@@ -16,6 +16,10 @@ namespace {
 
 using Policy = MembershipPolicy;
 
+size_t count_voters(const std::vector<RaftMember>& membership) {
+  return std::ranges::count(membership, false, &RaftMember::learner);
+}
+
 }  // namespace
 
 bool EtcdSupervisor::may_stand_by() const {
@@ -36,6 +40,9 @@ void EtcdSupervisor::look() {
     previous.reset();
     ++endpoint_turn_;
   }
+  // Or all nodes of a new cluster would stay with its founder.
+  if (previous && voters_at_choice_ < kMaxVoters && count_voters(previous->membership) >= kMaxVoters)
+    previous.reset();
 
   if (server_.running() && !learning_ && !data_is_old() && read_quorum(self_)) {
     check_store();
@@ -52,6 +59,7 @@ void EtcdSupervisor::look() {
     for (size_t tried = 0; tried < serving.size() && !quorum_ && !halted_; ++tried) {
       read_quorum(serving[(endpoint_turn_ + tried) % serving.size()]);
     }
+    if (quorum_) voters_at_choice_ = count_voters(quorum_->membership);
   }
   if (quorum_ && learning_ && server_.running()) check_store();
 }
