@@ -92,6 +92,26 @@ def test_a_damaged_piece_is_mended_unasked(cluster: Cluster, tmp_path: Path) -> 
     wait_until(lambda: pieces(cluster, 0) == good, 60)
 
 
+def test_a_disk_holds_a_jobs_model_once_and_both_its_names_are_mended(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "distance": 11, "rate": 200, "stop_s": 10**6}))
+    job.wait_for_shots()
+    for node in range(3):
+        (model,) = (cluster.directory / f"node{node}/models").iterdir()
+        (piece,) = cluster.directory.glob(f"node{node}/jobs/*/{model.name}")
+        assert model.samefile(piece)
+        assert sum(map(len, pieces(cluster, node).values())) < 1.5 * model.stat().st_size
+
+    good = model.read_bytes()
+    cluster.kill(2)
+    model.write_bytes(good[:-1] + bytes([good[-1] ^ 1]))
+    cluster.up()
+    wait_until(lambda: good in pieces(cluster, 2).values() and model.read_bytes() == good, 60)
+    cluster.run("job", "cancel", job.id)
+    assert job.fetch()["wrong"] == 0
+
+
 def test_a_run_whose_files_no_node_has_fails_and_the_nodes_serve(cluster: Cluster, tmp_path: Path) -> None:
     job = Job(cluster, Sweep(tmp_path, {**SMALL, "rate": 100, "stop_s": 10**6}))
     job.wait_for_shots()

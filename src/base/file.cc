@@ -24,7 +24,10 @@ Fd open_file(const Path& path, int flags, int mode) {
 
 Bytes read_file(const Path& path, size_t most_bytes) {
   const Fd file = open_file(path, O_RDONLY);
-  Bytes bytes(size_t{1} << 16);
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) throw_errno("can't examine " + path.string());
+  // One byte more shows the end. A pipe has no size.
+  Bytes bytes(status.st_size != 0 ? std::min<size_t>(status.st_size, most_bytes) + 1 : size_t{1} << 16);
   size_t size = 0;
   while (const ssize_t count = read(file.get(), bytes.data() + size, bytes.size() - size)) {
     if (count < 0 && errno == EINTR) continue;

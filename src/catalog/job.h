@@ -20,9 +20,13 @@ using RunTag = uint64_t;
 /// Too large for the catalog. Every node keeps its pieces for as long as a record names them.
 struct JobFile {
   static constexpr size_t kPieceBytes = size_t{8} << 20;
+  /// A run's devices may end in so many further pieces, each of which is one model.
+  static constexpr size_t kMostModelPieces = 96;
+  static constexpr size_t kLargestModelPiece = size_t{30} << 20;
 
   uint64_t bytes = 0;
-  std::vector<std::string> pieces;  ///< Each one's `content_id`. All but the last have `kPieceBytes`.
+  /// Each one's `content_id`. Models aside, all but the last have `kPieceBytes`.
+  std::vector<std::string> pieces;
   SG_FIELDS(bytes, pieces)
   bool operator==(const JobFile&) const = default;
 };

@@ -17,11 +17,14 @@ constexpr size_t kMostRuns = 100;
 constexpr size_t kMostRecordBytes = size_t{1} << 20;
 constexpr size_t kLongestFailure = 2000;
 
-void check_file(const JobFile& file) {
+void check_file(const JobFile& file, bool may_have_models = false) {
   const auto is_content_id = [](const std::string& id) {
     return id.size() == 64 && id.find_first_not_of("0123456789abcdef") == std::string::npos;
   };
-  if (file.pieces.size() != file.bytes / JobFile::kPieceBytes + (file.bytes % JobFile::kPieceBytes != 0) ||
+  const auto pieces_of = [&](uint64_t size) { return file.bytes / size + (file.bytes % size != 0); };
+  const uint64_t fewest = pieces_of(may_have_models ? JobFile::kLargestModelPiece : JobFile::kPieceBytes);
+  const uint64_t most = pieces_of(JobFile::kPieceBytes) + (may_have_models ? JobFile::kMostModelPieces : 0);
+  if (file.pieces.size() < fewest || file.pieces.size() > most ||
       !std::ranges::all_of(file.pieces, is_content_id))
     throw Error("a job's file is listed wrongly");
 }
@@ -109,7 +112,8 @@ struct JobPlanner {
     if (catalog.is_revoked(job.owner)) throw Error("user {} has been revoked", job.owner);
     if (job.runs.size() >= kMostRuns) throw Error("a job has at most {} runs; submit another", kMostRuns);
     const JobRun& run = add.run;
-    for (const JobFile* file : {&run.plan, &run.devices, &run.curves}) check_file(*file);
+    for (const JobFile* file : {&run.plan, &run.curves}) check_file(*file);
+    check_file(run.devices, catalog.version >= ClusterVersion::k4);
     if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
     if (!check_limits(job.owner, run, !add.extends)) return edit.defer();
     job.runs.push_back({.tag = run.tag,

@@ -108,7 +108,9 @@ struct JobCurves {
 struct PutJobPiece {
   RunTag run = 0;
   Blob bytes;
-  SG_FIELDS(run, bytes)
+  /// In place of `bytes`, from cluster version 4: a node that has the piece, and its id.
+  std::optional<std::pair<NodeId, std::string>> source;
+  SG_FIELDS(run, bytes, source)
 };
 
 /// `Blob`.

@@ -17,6 +17,9 @@ class LoadedDevices {
   /// As `RunDevices::load`. Any thread may call it, and the next.
   virtual void load(const std::set<uint32_t>& devices) = 0;
   virtual const Model& model(uint32_t device) const = 0;
+  /// Puts a loaded device's model in the node's store, if that takes no second copy on the disk. It blocks
+  /// too.
+  virtual void link_model(uint32_t /*device*/) {}
   virtual std::shared_ptr<Share> make_share() = 0;
   /// The result comes from `GeneratorMachine::take_results`.
   virtual void count(const RangeLease& lease) = 0;

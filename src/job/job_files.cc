@@ -6,6 +6,7 @@
 #include <random>
 #include <ranges>
 
+#include "base/file_id.h"
 #include "base/hash.h"
 #include "base/random.h"
 #include "catalog/spread.h"
@@ -27,6 +28,10 @@ constexpr Duration kUploadRetriesFor = 30s;
 
 /// Copies of pieces that an upload has under way, unless one piece needs more. Each waits for a disk.
 constexpr size_t kCopiesAtOnce = 12;
+/// A smaller piece is sooner sent to each node than passed on.
+constexpr size_t kLeastCopiedBytes = size_t{256} << 10;
+/// At once, from each node that has a piece.
+constexpr size_t kCopiesFromEach = majority_of(kDeviceKeepers) - 1;
 /// A record may name any number of pieces that don't exist.
 constexpr size_t kMostReservedPieces = 16;
 
@@ -35,6 +40,14 @@ constexpr const char* kAside = ".damaged";
 std::optional<Blob> read_piece(const Path& path, const std::string& id) try {
   Blob piece(read_file(path));
   return content_id(piece.view()) == id ? std::optional(piece) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::optional<uint64_t> size_of_piece(const Path& path, const std::string& id) try {
+  std::error_code gone;
+  const uint64_t size = fs::file_size(path, gone);
+  return !gone && content_id_of_file(path) == id ? std::optional(size) : std::nullopt;
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -62,12 +75,29 @@ bool JobFiles::has(RunTag run, const std::string& id) const {
 std::optional<Blob> JobFiles::load(RunTag run, const std::string& id) const {
   if (id.empty() || id.find_first_not_of("0123456789abcdef") != std::string::npos || !has(run, id))
     return std::nullopt;
+  std::optional<Blob> piece = read_piece(folder_of(run) / id, id);
+  if (!piece) set_aside(run, id);
+  return piece;
+}
+
+std::optional<uint64_t> JobFiles::check(RunTag run, const std::string& id) const {
+  if (!has(run, id)) return std::nullopt;
+  const std::optional<uint64_t> size = size_of_piece(folder_of(run) / id, id);
+  if (!size) set_aside(run, id);
+  return size;
+}
+
+void JobFiles::set_aside(RunTag run, const std::string& id) const {
   const Path path = folder_of(run) / id;
-  if (std::optional<Blob> piece = read_piece(path, id)) return piece;
   spdlog::warn("{} is damaged or can't be read, and will be fetched again", path.string());
   std::error_code gone;
   fs::rename(path, folder_of(run) / (id + kAside), gone);  // The error may pass, and it may be the last copy.
-  return std::nullopt;
+}
+
+void JobFiles::link(RunTag run, const std::string& id, const Path& directory) const {
+  std::error_code failure;
+  fs::create_hard_link(folder_of(run) / id, directory / id, failure);
+  if (!failure) sync_directory(directory);
 }
 
 bool JobFiles::take_back(RunTag run, const std::string& id) const {
@@ -117,6 +147,7 @@ uint64_t JobFiles::room() const {
 }
 
 Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece) {
+  if (file.pieces.size() == 1) return piece(file.pieces[0]);
   Bytes whole;
   for (const std::string& id : file.pieces) {
     const Blob part = piece(id);
@@ -166,17 +197,27 @@ void JobFileUpload::append(ByteView bytes) {
     const ByteView part = bytes.first(std::min(bytes.size(), JobFile::kPieceBytes - piece_.size()));
     piece_.insert(piece_.end(), part.begin(), part.end());
     bytes = bytes.subspan(part.size());
-    if (piece_.size() == JobFile::kPieceBytes) send_piece();
+    if (piece_.size() == JobFile::kPieceBytes) end_piece();
   }
 }
 
+uint32_t JobFileUpload::append_piece(Blob piece) {
+  end_piece();
+  send(std::move(piece));
+  return file_.pieces.size() + sending_.size() - 1;
+}
+
 JobFile JobFileUpload::finish() {
-  if (!piece_.empty()) send_piece();
+  end_piece();
   await_all_but(0);
   return std::exchange(file_, {});
 }
 
-void JobFileUpload::send_piece() {
+void JobFileUpload::end_piece() {
+  if (!piece_.empty()) send(Blob(std::exchange(piece_, {})));
+}
+
+void JobFileUpload::send(Blob piece) {
   if (file_.bytes == 0) {  // Or each silent node that is chosen would cost a save's whole timeout.
     std::map<NodeId, Member> asked = nodes_;
     {
@@ -187,10 +228,9 @@ void JobFileUpload::send_piece() {
       if (!answer.reply) note_failure(id);
     }
   }
-  await_all_but(std::max<size_t>(kCopiesAtOnce / majority_of(keepers_), 1) - 1);
-  file_.bytes += piece_.size();
-  sending_.push_back(
-      std::async(std::launch::async, &JobFileUpload::save, this, Blob(std::exchange(piece_, {}))));
+  await_all_but(std::max<size_t>(kCopiesAtOnce / (nodes_copy_ ? 2 : majority_of(keepers_)), 1) - 1);
+  file_.bytes += piece.size();
+  sending_.push_back(std::async(std::launch::async, &JobFileUpload::save, this, std::move(piece)));
 }
 
 void JobFileUpload::await_all_but(size_t pieces) {
@@ -208,16 +248,32 @@ std::string JobFileUpload::save(const Blob& piece) {
   std::string refusal;
   std::string piece_id = content_id(piece.view());
   std::vector<Member> untried = in_turn(nodes_, piece_id);
+  // Only until a copy fails, since this client may reach nodes that don't reach each other.
+  bool copies = nodes_copy_ && piece.size() >= kLeastCopiedBytes;
+  std::vector<NodeId> holders;
   for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
     {
       const std::lock_guard lock(mutex_);
       std::ranges::stable_partition(untried, [&](const Member& node) { return !failed_.contains(node.id); });
     }
     std::map<NodeId, Member> chosen;
-    for (const Member& node : untried | std::views::take(wanted)) chosen[node.id] = node;
-    untried.erase(untried.begin(), untried.begin() + wanted);
-    for (const auto& [id, answer] :
-         client_.ask_all<bool>(chosen, JobRequest(PutJobPiece{run_, piece}), kSaveTimeout)) {
+    const size_t turn = copies ? std::clamp<size_t>(kCopiesFromEach * holders.size(), 1, wanted) : wanted;
+    std::vector<std::future<std::map<NodeId, Answer<bool>>>> asked;
+    for (const Member& node : untried | std::views::take(turn)) {
+      const JobRequest put = copies && !holders.empty()
+                                 ? PutJobPiece{run_, {}, {{holders[asked.size() % holders.size()], piece_id}}}
+                                 : PutJobPiece{run_, piece};
+      chosen[node.id] = node;
+      asked.push_back(std::async(std::launch::async, [this, node, put] {
+        return client_.ask_all<bool>({{node.id, node}}, put, kSaveTimeout);
+      }));
+    }
+    untried.erase(untried.begin(), untried.begin() + std::ssize(chosen));
+    std::map<NodeId, Answer<bool>> answers;
+    for (auto& each : asked) answers.merge(each.get());
+    copies &= holders.empty() ||
+              std::ranges::all_of(answers, [](const auto& each) { return each.second.reply.has_value(); });
+    for (const auto& [id, answer] : answers) {
       if (answer.refused) {
         if (spare-- == 0) throw Error("{}", answer.failure);
         note_failure(id);
@@ -226,6 +282,7 @@ std::string JobFileUpload::save(const Blob& piece) {
       }
       if (answer.reply) {
         --wanted;
+        holders.push_back(id);
         continue;
       }
       if (Clock::now() > deadline)

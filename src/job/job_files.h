@@ -21,6 +21,10 @@ class JobFiles {
   bool has(RunTag run, const std::string& id) const;
   /// Nothing if it is absent. A piece that can't be read, or is damaged, is set aside and so absent too.
   std::optional<Blob> load(RunTag run, const std::string& id) const;
+  /// The same, but it only gives the size, and needs no memory.
+  std::optional<uint64_t> check(RunTag run, const std::string& id) const;
+  /// Gives the piece's file its name in that directory too, unless the file system can't.
+  void link(RunTag run, const std::string& id, const Path& directory) const;
   /// Takes back a piece that was set aside, if it is sound after all.
   bool take_back(RunTag run, const std::string& id) const;
   /// The whole file. Throws `Unavailable` if a piece is absent.
@@ -33,6 +37,8 @@ class JobFiles {
   uint64_t room() const;
 
  private:
+  void set_aside(RunTag run, const std::string& id) const;
+
   Path directory_;
 };
 
@@ -61,18 +67,25 @@ Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>
 /// others in their places. Once a record names it, the rest fetch it.
 class JobFileUpload {
  public:
-  /// `client` must outlive this.
+  /// `client` must outlive this. If `nodes_copy`, each large piece is sent once, and goes on from that node.
   JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, RunTag run,
-                size_t keepers = SIZE_MAX)
-      : client_(client), nodes_(std::move(nodes)), run_(run), keepers_(std::min(keepers, nodes_.size())) {}
+                size_t keepers = SIZE_MAX, bool nodes_copy = false)
+      : client_(client),
+        nodes_(std::move(nodes)),
+        run_(run),
+        keepers_(std::min(keepers, nodes_.size())),
+        nodes_copy_(nodes_copy) {}
 
-  /// These two throw `Error` if too many nodes refuse, and `Unavailable` if too few answer.
+  /// These three throw `Error` if too many nodes refuse, and `Unavailable` if too few answer.
   void append(ByteView bytes);
+  /// As a piece of its own, whose number it returns.
+  uint32_t append_piece(Blob piece);
   /// It may then be used for another file.
   JobFile finish();
 
  private:
-  void send_piece();
+  void end_piece();
+  void send(Blob piece);
   void await_all_but(size_t pieces);
   /// Returns its id. Any thread may call it, and the next.
   std::string save(const Blob& piece);
@@ -83,6 +96,7 @@ class JobFileUpload {
   const std::map<NodeId, Member> nodes_;
   const RunTag run_;
   const size_t keepers_;
+  const bool nodes_copy_;
   std::mutex mutex_;
   std::set<NodeId> failed_;  ///< They are tried last. `mutex_` guards it.
   Bytes piece_;

@@ -83,7 +83,9 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
     throw Error("the job's plan is malformed");
   // An ended run's record no longer names its devices.
   for (uint64_t left = run.has_ended() ? UINT64_MAX : run.devices.bytes; const auto& device : plan.devices) {
-    if (device.bytes > std::exchange(left, left - device.bytes)) throw Error("the job's plan is malformed");
+    if (device.bytes > std::exchange(left, left - device.bytes) ||
+        (!run.has_ended() && device.model_piece >= run.devices.pieces.size()))
+      throw Error("the job's plan is malformed");
   }
   std::map<std::string, uint64_t> streams;
   for (const JobPlan::Entry& stored : plan.entries) {
@@ -170,6 +172,7 @@ std::set<uint64_t> JobPlan::pieces_of(const std::set<uint32_t>& wanted) const {
   for (uint32_t device = 0; device < devices.size(); ++device) {
     const uint64_t begin = std::exchange(end, end + devices[device].bytes);
     if (!wanted.contains(device)) continue;
+    if (const std::optional<uint32_t> model = devices[device].model_piece) pieces.insert(*model);
     for (uint64_t piece = begin / JobFile::kPieceBytes; piece * JobFile::kPieceBytes < end; ++piece)
       pieces.insert(piece);
   }

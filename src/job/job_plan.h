@@ -45,7 +45,9 @@ struct JobPlan {
     uint64_t bytes = 0;
     std::string model_id;
     uint32_t model_version = 0;
-    SG_FIELDS(bytes, model_id, model_version)
+    /// The piece that is its model, which is then no part of its `bytes`. A node's store links to that file.
+    std::optional<uint32_t> model_piece;
+    SG_FIELDS(bytes, model_id, model_version, model_piece)
   };
 
   std::string program{kJobFormat};  ///< See `mark_joint_rules`.

@@ -61,7 +61,9 @@ class LocalGeneratorMachine final : public GeneratorMachine {
     return control_.ask<Catalog>(cluster_.node(self_), CatalogChange(NoChange{}), LeadPolicy::kChangeTimeout);
   }
   JobFile save_result(const std::map<NodeId, Member>& nodes, RunTag run, ByteView result) override {
-    JobFileUpload upload(control_, nodes, run);
+    const auto head = control_.ask<Catalog>(
+        cluster_.node(self_), CatalogChange(NoChange{.without_streams = true}), LeadPolicy::kChangeTimeout);
+    JobFileUpload upload(control_, nodes, run, SIZE_MAX, /*nodes_copy=*/head.version >= ClusterVersion::k4);
     upload.append(result);
     return upload.finish();
   }
@@ -76,6 +78,10 @@ class LocalGeneratorMachine final : public GeneratorMachine {
       devices_->load(devices, planned_->plan, record_, machine_.files_);
     }
     const Model& model(uint32_t device) const override { return (*devices_)[device]->model; }
+    void link_model(uint32_t device) override {
+      if (const std::optional<uint32_t> piece = planned_->plan.devices.at(device).model_piece)
+        machine_.files_.link(record_.tag, record_.devices.pieces.at(*piece), machine_.data_dir_ / "models");
+    }
     std::shared_ptr<Share> make_share() override {
       return machine_.make_dropped_aside<RunShare>(planned_, devices_, machine_.client_,
                                                    machine_.shared_threads_);

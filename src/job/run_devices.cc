@@ -65,23 +65,27 @@ void RunDevices::load(const std::set<uint32_t>& wanted, const JobPlan& plan, con
     if (!files.has(run.tag, run.devices.pieces.at(piece)))
       throw Unavailable("this node is still fetching the job's models");
   }
-  const std::vector<Group> groups = groups_of(wanted, plan);
-  parallel_for(groups.size(), std::min(usable_cores(), kMostThreads), [&](size_t i) {
-    const auto [first, end, offset, bytes] = groups[i];
+  // Once the clocks run, others generate the streams, and this machine has their rounds to save.
+  const size_t threads = run.state == RunState::kRunning ? 1 : std::min(usable_cores(), kMostThreads);
+  for (const auto& [first, end, offset, bytes] : groups_of(wanted, plan)) {
     constexpr uint64_t kPiece = JobFile::kPieceBytes;
     const auto pieces = run.devices.pieces.begin();
     const Blob part = files.load(
         run.tag, JobFile{0, {pieces + offset / kPiece, pieces + (offset + bytes + kPiece - 1) / kPiece}});
     if (part.size() < offset % kPiece + bytes) throw Error("the job's models are cut short");
-    ByteView rest = part.view().subspan(offset % kPiece);
-    for (size_t index = first; index < end; ++index) {
-      const size_t size = plan.devices[index].bytes;
-      Device device =
-          Device::checked(std::exchange(rest, rest.subspan(size)).first(size), plan.shot_lengths(index));
+    std::vector<std::pair<size_t, ByteView>> forms;
+    for (size_t index = first, at = offset % kPiece; index < end; at += plan.devices[index++].bytes)
+      forms.emplace_back(index, part.view().subspan(at, plan.devices[index].bytes));
+    parallel_for(forms.size(), threads, [&](size_t i) {
+      const auto [index, form] = forms[i];
+      std::optional<Blob> model;
+      if (const std::optional<uint32_t> piece = plan.devices[index].model_piece)
+        model = files.load(run.tag, JobFile{0, {run.devices.pieces.at(*piece)}});
+      Device device = Device::checked(form, plan.shot_lengths(index), model);
       device.share_tables(shared_);
       slots_[index].device = std::make_shared<const Device>(std::move(device));
-    }
-  });
+    });
+  }
   for (size_t i = 0; i < plan.entries.size(); ++i) {
     if (const uint32_t device = plan.entries[i].device; wanted.contains(device))
       check_entry(plan, i, slots_[device].device);

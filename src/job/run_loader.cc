@@ -107,6 +107,8 @@ RunLoader::Work RunLoader::store_models(const Loading& run) {
   return [&machine = machine_, devices = run.devices, wanted] {
     const std::unique_ptr<Files> store = machine.open_models();
     for (const auto& [id, device] : wanted) {
+      if (!store->exists(id)) devices->link_model(device);
+      if (store->exists(id)) continue;
       // Named by its bytes, whatever the plan has said.
       const Model& model = devices->model(device);
       if (const std::string name = model.id(); !store->exists(name))

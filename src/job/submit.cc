@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/parallel.h"
 #include "base/random.h"
 #include "catalog/job_plans.h"
 #include "catalog/known_rules.h"
 #include "catalog/record.h"
 #include "control/disk_room.h"
 #include "job/curves.h"
+#include "job/device_upload.h"
 #include "job/job_client.h"
 #include "job/job_files.h"
 #include "job/job_plan.h"
@@ -136,20 +136,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 
-  status.show("Checking models");
-  plan.devices.resize(devices.size());
-  parallel_for(devices.size(), usable_cores(), [&](size_t i) {
-    const Bytes stored = devices[i]->stored_form();
-    Device::checked(stored, plan.shot_lengths(i));  // As the generators will.
-    plan.devices[i] = {stored.size(), devices[i]->model.id(), devices[i]->model.version()};
-  });
-  JobFileUpload of_devices(cluster.client(), before.catalog.members, run.tag,
-                           device_keepers(cluster.cluster()));
-  for (size_t i = 0; i < devices.size(); ++i) {
-    status.show(fmt::format("Sending models: {} of {}", i, devices.size()));
-    of_devices.append(devices[i]->stored_form());
-  }
-  run.devices = of_devices.finish();
+  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), cluster.cluster(), before.catalog,
+                               [&](const std::string& line) { status.show(line); });
   JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
   upload.append(bytes_of(write_record(plan, plan.needs())));
   run.plan = upload.finish();

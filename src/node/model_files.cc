@@ -76,9 +76,8 @@ void ModelFiles::scrub(const std::set<std::string>& ids) {
     lock.unlock();
     try {
       if (!files_->exists(id)) continue;
-      const Blob content = files_->read(id);
-      bytes += content.size() + kCostOfAFile;
-      note_damage(id, content_id(content.view()) != id);
+      bytes += files_->map(id).size() + kCostOfAFile;
+      note_damage(id, files_->id_of(id) != id);
     } catch (const Error&) {
       note_damage(id, true);
     }

@@ -129,8 +129,10 @@ Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
 
 Device::Device(ByteView stored) : Device(with_valid_model(unpack<Stored>(stored))) {}
 
-Device Device::checked(ByteView bytes, const std::set<Round>& shot_lengths) {
+Device Device::checked(ByteView bytes, const std::set<Round>& shot_lengths,
+                       const std::optional<Blob>& own_model) {
   auto stored = unpack<Stored>(bytes);
+  stored.model = own_model.value_or(stored.model);
   const Model model(stored.model);
   const auto [head, period, tail] = stored.folding;
   const size_t words = (model.observable_count() + 63) / 64;
@@ -150,8 +152,8 @@ Device Device::checked(ByteView bytes, const std::set<Round>& shot_lengths) {
   return device;
 }
 
-Bytes Device::stored_form() const {
-  return pack(Stored{model.bytes(),
+Bytes Device::stored_form(bool with_model) const {
+  return pack(Stored{with_model ? model.bytes() : Blob(),
                      noise_id,
                      {folding.head, folding.period, folding.tail},
                      observable_sets,

@@ -45,12 +45,12 @@ struct Device {
   explicit Device(ByteView stored);
 
   /// The same, for bytes that may come from anyone. Throws `Error` unless shots of these lengths can be
-  /// drawn.
-  static Device checked(ByteView stored, const std::set<Round>& shot_lengths);
+  /// drawn. If there is an `own_model`, the stored one is ignored.
+  static Device checked(ByteView stored, const std::set<Round>& shot_lengths,
+                        const std::optional<Blob>& own_model = {});
 
   /// Only this build reads it. It has nothing of the former model, nor `facts`.
-  Bytes stored_form() const;
-
+  Bytes stored_form(bool with_model = true) const;
   void share_tables(SharedTables& tables);
 
   const NoiseTable& noise_of(Round round, Round shot_length) const {

@@ -18,6 +18,8 @@ class Files {
   virtual std::vector<std::string> names() const = 0;
   virtual bool exists(const std::string& name) const = 0;
   virtual Blob read(const std::string& name) const = 0;
+  /// The `content_id` of its bytes, which it needs no memory for.
+  virtual std::string id_of(const std::string& name) const = 0;
   /// Reads only the parts that are looked at.
   virtual Blob map(const std::string& name) const = 0;
   /// After a power loss the file has its old contents or the new.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
 #include "control/locked_directory.h"
 #include "sim/cluster.testing.h"
 
@@ -34,6 +35,7 @@ class Server::Directory final : public Files {
     if (!exists(name)) throw Error("{} doesn't exist", name);
     return folder_.at(name);
   }
+  std::string id_of(const std::string& name) const override { return content_id(read(name).view()); }
   Blob map(const std::string& name) const override { return read(name); }
   void replace(const std::string& name, ByteView bytes) override {
     if (process_.has_ended()) return;  // A killed node runs no destructors.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/file_id.h"
 #include "runtime/files.h"
 
 namespace seamgrid {
@@ -13,6 +14,7 @@ class Directory : public Files {
   std::vector<std::string> names() const override;
   bool exists(const std::string& name) const override;
   Blob read(const std::string& name) const override { return Blob(read_file(path_ / name)); }
+  std::string id_of(const std::string& name) const override { return content_id_of_file(path_ / name); }
   Blob map(const std::string& name) const override { return map_file(path_ / name); }
   void replace(const std::string& name, ByteView bytes) override { replace_file(path_ / name, bytes); }
   void remove(const std::string& name) override;

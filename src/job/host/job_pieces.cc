@@ -134,9 +134,9 @@ void JobPieces::scrub() {
   }
   for (next_scrub_ = std::max(next_scrub_, now - 1s); !unscrubbed_.empty() && next_scrub_ <= now;
        unscrubbed_.pop_back()) {
-    const std::optional<Blob> piece = files_.load(unscrubbed_.back().first, unscrubbed_.back().second);
-    if (!piece) next_review_ = {};
-    const size_t bytes = std::max(piece ? piece->size() : 0, kLeastScrubbedBytes);
+    const std::optional<uint64_t> size = files_.check(unscrubbed_.back().first, unscrubbed_.back().second);
+    if (!size) next_review_ = {};
+    const uint64_t bytes = std::max<uint64_t>(size.value_or(0), kLeastScrubbedBytes);
     next_scrub_ += from_seconds(static_cast<double>(bytes) / kScrubbedBytesPerSecond);
   }
 }

@@ -51,14 +51,23 @@ JobStore::JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir
     : default_limits_(cluster.limits.user),
       files_(data_dir),
       catalog_(catalog),
+      peers_(peers),
       follows_catalog_(std::move(follows_catalog)),
       pieces_(self, device_keepers(cluster), files_, peers, std::move(down)),
       memory_(read_memory(files_)),
       progress_(read_progress(files_)),
       loop_(threads.repeat([this] { return step(); })) {}
 
+Blob JobStore::bytes_for(const PutJobPiece& put) const {
+  if (!put.source) return put.bytes;
+  std::map<NodeId, Member> holders = catalog_.head().members;
+  std::erase_if(holders, [&](const auto& member) { return member.first != put.source->first; });
+  return fetch_job_piece(peers_, holders, put.run, put.source->second);
+}
+
 void JobStore::put(const Caller& caller, const PutJobPiece& put) {
-  if (put.bytes.size() > JobFile::kPieceBytes) throw Error("a piece of a job's file is too large");
+  const Blob piece = bytes_for(put);
+  if (piece.size() > JobFile::kLargestModelPiece) throw Error("a piece of a job's file is too large");
   const auto [is_named, allowed, submitted] = catalog_.read([&](const IndexedCatalog& catalog) {
     return std::tuple(job_with_run(catalog->jobs, put.run) != nullptr,
                       catalog->limits_of(caller.user, default_limits_).model_bytes,
@@ -71,7 +80,7 @@ void JobStore::put(const Caller& caller, const PutJobPiece& put) {
     if (room == 0) throw Unavailable("its disk is too full for another job");
     const std::lock_guard lock(mutex_);
     // A file takes a block and a folder, however small it is.
-    const uint64_t cost = std::max<uint64_t>(put.bytes.size(), 64 << 10);
+    const uint64_t cost = std::max<uint64_t>(piece.size(), 64 << 10);
     uint64_t held = 0;
     for (const Upload& upload : uploads_ | std::views::values)
       held += upload.user == caller.user ? upload.bytes : 0;
@@ -90,7 +99,7 @@ void JobStore::put(const Caller& caller, const PutJobPiece& put) {
     uploads_.try_emplace(put.run, Upload{caller.user}).first->second.bytes += cost;
   }
   try {
-    files_.save(put.run, put.bytes.view());
+    files_.save(put.run, piece.view());
   } catch (const std::exception& error) {
     throw Unavailable("{}", error.what());  // Another node may have room.
   }

@@ -39,6 +39,7 @@ class JobStore {
     uint64_t bytes = 0;
   };
 
+  Blob bytes_for(const PutJobPiece& put) const;
   Duration step();
   /// Needs `memory_mutex_`.
   void follow_catalog();
@@ -48,6 +49,7 @@ class JobStore {
   const UserLimits default_limits_;
   const JobFiles files_;
   const CatalogCopy& catalog_;
+  const ControlClient& peers_;
   const std::function<bool()> follows_catalog_;
   JobPieces pieces_;
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "job/job_files.h"
+#include "job/job_plan.h"
+
+namespace seamgrid {
+
+/// Checks a run's devices as the generators will, fills in `plan.devices`, and saves them on the cluster.
+/// Returns `JobRun::devices`. `show` is told how far it has got. Throws as `JobFileUpload` does.
+JobFile upload_devices(const std::vector<const Device*>& devices, RunTag run, JobPlan& plan,
+                       const ControlClient& client, const ClusterFile& cluster, const Catalog& catalog,
+                       const std::function<void(const std::string&)>& show);
+
+}  // namespace seamgrid
