@@ -99,7 +99,10 @@ std::map<std::string_view, Gate> all_gates() {
   add("MRX", {Sort::kMeasureAndReset, 1, kX});
   add("MRY", {Sort::kMeasureAndReset, 1, kY});
   add("MPAD", {Sort::kPad});
-  add("X_ERROR Y_ERROR Z_ERROR DEPOLARIZE1 PAULI_CHANNEL_1", {Sort::kNoise});
+  add("X_ERROR", {Sort::kNoise, 1, kX});
+  add("Y_ERROR", {Sort::kNoise, 1, kY});
+  add("Z_ERROR", {Sort::kNoise, 1, kZ});
+  add("DEPOLARIZE1 PAULI_CHANNEL_1", {Sort::kNoise});
   add("DEPOLARIZE2 PAULI_CHANNEL_2", {Sort::kNoise, 2});
   add("HERALDED_ERASE HERALDED_PAULI_CHANNEL_1", {Sort::kHeraldedNoise});
   add("E CORRELATED_ERROR ELSE_CORRELATED_ERROR", {Sort::kProductNoise, 0});

@@ -47,7 +47,7 @@ struct Gate {
 
   Sort sort = Sort::kIgnored;
   uint8_t arity = 1;                  ///< The targets that go together, or 0 if `*` joins them.
-  Pauli basis = 0;                    ///< Of a measurement or reset of plain qubits.
+  Pauli basis = 0;                    ///< Of a measurement, reset or error, if it has just one.
   bool is_inverse = false;            ///< Of a rotation.
   std::array<Image, 16> images = {};  ///< By first + 4 * second.
 

@@ -29,6 +29,10 @@ class KernelModel {
   KernelModel(Model model, Blob tables);
 
   const Model& model() const { return model_; }
+  /// With the same tables. See `Model::along`.
+  KernelModel along(Round first, std::span<const uint32_t> slots) const {
+    return {model_.along(first, slots), tables_};
+  }
   const Blob& tables() const { return tables_; }
   std::span<const HalfPass> half_passes(Rule rule) const { return passes_[static_cast<size_t>(rule)]; }
 

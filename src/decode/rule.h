@@ -23,7 +23,9 @@ constexpr uint32_t kRuleVersion = kModelVersion;
 
 constexpr bool has_rule(uint32_t version, Rule rule) {
   return version >= 1 && version <= kHighestModelVersion &&
-         rule <= (version == 1 ? Rule::kCorrelated : Rule::kEnsemble);
+         rule <= (version == 1                 ? Rule::kCorrelated
+                  : version == kSteeredVersion ? Rule::kAccurate
+                                               : Rule::kEnsemble);
 }
 
 /// Whether several units can share a window. The trials of `ensemble` need all of it at once.

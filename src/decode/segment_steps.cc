@@ -12,6 +12,7 @@
 #include "decode/reference.h"
 #include "decode/round_bounds.h"
 #include "decode/syndrome_check.h"
+#include "rounds/steering.h"
 
 namespace seamgrid {
 namespace {
@@ -140,6 +141,7 @@ struct SegmentSteps::State {
   RoundLists round;
   RoundLists left;
   OpenJunction junction;
+  SteeredRounds steered;
 
   /// Appends some rounds of the window's result, with the likely edges toggled.
   void append_kept(const Model& model, Round shot_length, Round begin, Round end, WindowEdges& edges,
@@ -237,6 +239,27 @@ const ratios::Clusters& SegmentSteps::clusters() const { return state_->clusters
 
 void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,
                           Corrections& out, const std::function<void(size_t, bool)>& done) {
+  if (model.model().steering() == Steering::kNone) return decode_defects(model, rule, segments, out, done);
+  for (size_t i = 0; i < segments.size(); i++) done(i, decode_steered(model, rule, segments[i], out));
+}
+
+bool SegmentSteps::decode_steered(const KernelModel& model, Rule rule, const SegmentInput& input,
+                                  Corrections& out) {
+  const Slab& window = input.segment.window;
+  SteeredRounds& rounds = state_->steered;
+  if (!SteeringCode(model.model()).read(input.window_defects, window.begin, window.shot_length, rounds)) {
+    out.carried.emplace();
+    return false;
+  }
+  bool is_corrected = false;
+  decode_defects(model.along(window.begin, rounds.slots), rule,
+                 std::array{SegmentInput{input.segment, rounds.defects}}, out,
+                 [&](size_t, bool is_done) { is_corrected = is_done; });
+  return is_corrected;
+}
+
+void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,
+                                  Corrections& out, const std::function<void(size_t, bool)>& done) {
   const bool has_kernel = model.model().suits_kernel();
   size_t next = 0;
   const auto take = [&](WindowEdges* edges) {
@@ -300,6 +323,7 @@ bool SegmentSteps::finish(const KernelModel& model, const Segment& segment, Roun
   if (has_junction) {
     OpenJunction& junction = out.carried ? state_->junction : out.open.emplace();
     junction.segment = segment;
+    junction.slot = graph.slot(first, length);
     junction.defects.assign(defects[0].begin(), defects[0].end());
     junction.edges.assign(before.begin(), before.end());
     if (out.carried) {

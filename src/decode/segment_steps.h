@@ -66,7 +66,8 @@ struct OpenJunction {
   std::vector<DetectorIndex> defects;
   std::vector<EdgeIndex> edges;  ///< Those that the later window leaves in its round, likely ones toggled.
   std::vector<EdgeIndex> carried_in;  ///< To be filled in before it is closed.
-  SG_FIELDS(segment, defects, edges, carried_in)
+  uint32_t slot = 0;                  ///< Of its round.
+  SG_FIELDS(segment, defects, edges, carried_in, slot)
 };
 
 /// The checked corrections of consecutive rounds, so far.
@@ -115,6 +116,12 @@ class SegmentSteps {
   const ratios::Clusters& clusters() const;
 
  private:
+  /// `decode`, for rounds that have nothing but defects.
+  void decode_defects(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,
+                      Corrections& out, const std::function<void(size_t segment, bool is_corrected)>& done);
+  /// For one segment of a model of kSteeredVersion. Returns whether it is corrected.
+  bool decode_steered(const KernelModel& model, Rule rule, const SegmentInput& input, Corrections& out);
+
   struct State;
   std::unique_ptr<State> state_;
 };

@@ -63,9 +63,8 @@ bool SyndromeCheck::cancels(const KernelModel& model, Round shot_length, Round f
   }
 
   const auto* const words = reinterpret_cast<const uint32_t*>(model.check_tables().data());
-  const Folding folding = model.model().folding();
   const auto ends_of = [&](Round round) {
-    const uint32_t* const range = words + 2 * size_t{folding.slot(round, shot_length)};
+    const uint32_t* const range = words + 2 * size_t{model.model().slot(round, shot_length)};
     return std::span(words + range[0], words + range[1]);
   };
   first_ends_.resize(rounds);

@@ -25,6 +25,18 @@ Model Model::with_former(const Model& former) const {
   return model;
 }
 
+Model Model::along(Round first, std::span<const uint32_t> slots) const {
+  Model model = *this;
+  model.route_start_ = first;
+  model.route_ = slots;
+  return model;
+}
+
+uint32_t Model::slot_on_route(Round round) const {
+  const Round nearest = std::clamp(round, route_start_, route_start_ + route_.size() - 1);
+  return route_[nearest - route_start_] + (round - nearest);
+}
+
 bool Model::allows_length(Round shot_length) const {
   if (steering_ == Steering::kWeightsAndSlot) return shot_length <= kMaxShotLength;
   if (has_one_length_) return shot_length == source_length_;

@@ -34,8 +34,7 @@ constexpr uint32_t kHighestModelVersion = kSteeredVersion;
 enum class Steering : uint32_t {
   kNone,
   kWeights,  ///< Other weights for some of their edges.
-  /// Those, and which of the model's slots describes them. Then `Model::kind` and `first_detector` take that
-  /// slot and kEndless, in place of a round and its shot's length.
+  /// Those, and which of the model's slots describes them. See `Model::along`.
   kWeightsAndSlot,
 };
 
@@ -231,9 +230,14 @@ class Model {
   const Folding& folding() const { return folding_; }
   /// The distinct kinds of round.
   std::span<const RoundKind> kinds() const { return kinds_; }
-  uint32_t kind_index(Round round, Round shot_length) const {
-    return slot_kinds_[folding_.slot(round, shot_length)];
+  /// Which of the stored rounds describes this one.
+  uint32_t slot(Round round, Round shot_length) const {
+    return route_.empty() ? folding_.slot(round, shot_length) : slot_on_route(round);
   }
+  /// A view in which a shot's rounds from `first` have these slots, which must outlive it. Those just outside
+  /// have the slots beside the first and the last. It has no `first_detector`.
+  Model along(Round first, std::span<const uint32_t> slots) const;
+  uint32_t kind_index(Round round, Round shot_length) const { return slot_kinds_[slot(round, shot_length)]; }
   const RoundKind& kind(Round round, Round shot_length) const {
     return kinds_[kind_index(round, shot_length)];
   }
@@ -266,6 +270,7 @@ class Model {
  private:
   Model() = default;
   void validate() const;
+  [[gnu::pure]] uint32_t slot_on_route(Round round) const;
 
   Blob bytes_;
   size_t size_without_rivals_ = 0;
@@ -285,6 +290,8 @@ class Model {
   std::span<const uint32_t> slot_kinds_;
   std::span<const uint64_t> slot_starts_;  ///< The detectors in all earlier slots, and last the total.
   std::span<const uint64_t> observable_sets_;
+  Round route_start_ = 0;
+  std::span<const uint32_t> route_;  ///< See `along`.
 };
 
 }  // namespace seamgrid

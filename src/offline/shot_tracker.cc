@@ -22,6 +22,9 @@ void check_edges(const Model& model, const Extent& extent, RoundsView edges) {
 }  // namespace
 
 ShotTracker::ShotTracker(Model model, ShotTotal total) : model_(std::move(model)), total_(std::move(total)) {
+  if (model_.steering() == Steering::kWeightsAndSlot)
+    throw Error(
+        "the stream is a program's, and only that knows its observables: open it with `open_program`");
   total_.observables.resize(model_.observables(0).size());
 }
 

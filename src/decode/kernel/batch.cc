@@ -48,6 +48,7 @@ void add_outside(State& state, const RoundTables& tables) {
 
 void start_batch(State& state, const Tables& tables) {
   state.tables = &tables;
+  state.route = nullptr;
   state.steps = &SG_FOR_INSTRUCTION_SET(tables.instructions, kernel_steps)(tables.is_uniform);
   state.may_shorten_labels = false;
   state.windows.clear();
@@ -69,8 +70,12 @@ bool add_window(State& state, const Slab& window, RoundsView defects) {
   const size_t first = state.round_count;
   const std::span rounds(state.rounds.room(first + window.rounds()) + first, window.rounds());
   const size_t in_shot = length == kEndless ? rounds.size() : length - window.begin;
+  const auto tables_of = [&, route = state.route](Round round) -> const RoundTables& {
+    return route == nullptr ? tables.round(round, length)
+                            : tables.round(route->slot(round, length), kEndless);
+  };
   const auto detectors_of = [&](size_t r) {
-    rounds[r].tables = r < in_shot ? &tables.round(window.begin + r, length) : rounds[r - length].tables;
+    rounds[r].tables = r < in_shot ? &tables_of(window.begin + r) : rounds[r - length].tables;
     return rounds[r].tables->detectors;
   };
   if (!are_below(defects, detectors_of)) return false;
@@ -79,11 +84,11 @@ bool add_window(State& state, const Slab& window, RoundsView defects) {
   const bool follows_open_side = !state.windows.empty() && state.outside.back().end == state.layers;
   if (follows_open_side || (!state.windows.empty() && window.begin != 0))
     state.layers += tables.backer_layers;
-  if (window.begin != 0) add_outside(state, tables.round(window.begin - 1, length));
+  if (window.begin != 0) add_outside(state, tables_of(window.begin - 1));
   state.windows.push_back({window.begin, first});
   add_layers(state, rounds);
   state.round_count += rounds.size();
-  if (length == kEndless || window.end < length) add_outside(state, tables.round(window.end, length));
+  if (length == kEndless || window.end < length) add_outside(state, tables_of(window.end));
   state.steps->place_defects(state, defects);
   return true;
 }

@@ -141,6 +141,7 @@ struct State {
   // The batch.
   const Tables* tables = nullptr;
   const Steps* steps = nullptr;
+  const Model* route = nullptr;  ///< If it is set after `start_batch`, it gives each round's slot.
   std::vector<BatchWindow> windows;
   Buffer<BatchRound> rounds;
   size_t round_count = 0;

@@ -47,6 +47,7 @@ std::vector<ShotKinds> sample_shots(const Model& model, Tables& tables) {
     longest += (2 * uint64_t{context} + folding.period - 1) / folding.period * folding.period;
     if (model.allows_length(longest) || model.source_length() > longest) tables.shortest_long = longest;
   }
+  if (model.steering() == Steering::kWeightsAndSlot) tables.shortest = longest;
   std::vector<ShotKinds> shots;
   uint64_t sampled = 0;
   for (Round length = tables.shortest; length <= longest; length += std::max(folding.period, 1U)) {
@@ -94,6 +95,7 @@ class Builder {
     add_shapes();
     add_weightings();
     add_shots(shots, add_rounds());
+    if (model_.steering() == Steering::kWeightsAndSlot) tables_.shortest_long = 0;  // It allows any length.
     return std::move(arena_).finish(tables_);
   }
 

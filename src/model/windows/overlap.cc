@@ -90,6 +90,11 @@ SlowestMode slowest_mode(const Walks& walks) {
   return mode;
 }
 
+double decay_of(const SlowestMode& mode) {
+  const double stretch = mode.stretch();
+  return logarithm(stretch + std::sqrt(stretch * stretch - 1));
+}
+
 /// Walks overcount on a seam near its threshold, and may not fade at all. A strip of finite width still does.
 double least_decay(const PeriodGraph& graph, const SlowestMode& mode) {
   double likeliest = 1e-30;
@@ -173,6 +178,16 @@ double junction_bias(const PeriodGraph& graph) {
 
 }  // namespace
 
+Fading find_fading(const PeriodGraph& graph) {
+  const std::vector<double> costs = boundary_costs(graph, Reach::kOwnRound);
+  double deepest = 0;
+  for (size_t even = 0; even < costs.size(); even += 2)
+    deepest = std::max(deepest, std::min(costs[even], costs[even + 1]));
+  const SlowestMode mode = slowest_mode(Walks(graph));
+  return {std::max(decay_of(mode), least_decay(graph, mode)),
+          std::clamp(2 * deepest, kLeastLogicalCost, kNegligibleCost)};
+}
+
 std::optional<double> OverlapFinder::needed_overlap(const PeriodGraph& graph) {
   if (graph.detectors == 0) return std::nullopt;
   const Walks walks(graph);
@@ -185,8 +200,7 @@ std::optional<double> OverlapFinder::needed_overlap(const PeriodGraph& graph) {
     mode_ = slowest_mode(walks);
   }
   const SlowestMode& mode = mode_;
-  const double stretch = mode.stretch();
-  const double decay = logarithm(stretch + std::sqrt(stretch * stretch - 1));
+  const double decay = decay_of(mode);
   const double floor = least_decay(graph, mode);
   const double floor_stretch = (exponential(floor) + exponential(-floor)) / 2;
   const double rate = logical_walks(walks, std::max(1.0, mode.in_space + floor_stretch * mode.in_time));

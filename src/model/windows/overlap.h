@@ -30,6 +30,13 @@ class OverlapFinder {
   SlowestMode mode_;  ///< Of `latest_`.
 };
 
+/// For rounds whose observables aren't known. All is in the costs of `needed_overlap`.
+struct Fading {
+  double in_a_round = 0;    ///< Of wrong strings.
+  double logical_cost = 0;  ///< A bound: twice the cost from the deepest detector to the boundary.
+};
+Fading find_fading(const PeriodGraph& graph);
+
 /// The least that `needed_overlap` takes a logical error to cost. So over that many rounds, wrong strings
 /// fade by a factor of e to this power or more.
 constexpr double kLeastLogicalCost = 4;

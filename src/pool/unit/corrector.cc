@@ -88,7 +88,10 @@ void Corrector::record(const Job& job, Round offset, const Segment& segment, std
 
 Outcome Corrector::run(const KernelModel& model, const Junction& junction) {
   corrections_.rounds.clear();
-  const bool closed = steps_.close(model, junction, corrections_.rounds);
+  std::optional<KernelModel> routed;
+  if (model.model().steering() == Steering::kWeightsAndSlot)
+    routed = model.along(junction.segment.begin, {&junction.slot, 1});
+  const bool closed = steps_.close(routed ? *routed : model, junction, corrections_.rounds);
   return {.batches = {{.failed = !closed, .edges = take_code()}}};
 }
 
