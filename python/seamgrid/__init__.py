@@ -11,13 +11,14 @@ from typing import TYPE_CHECKING
 
 _NAMES_BY_MODULE = {
     "_core": ("RULE_VERSION", "Error", "ShotSealed", "__version__"),
-    "_device_stream": ("DevicePosition", "Update"),
+    "_device_stream": ("Outcome", "Update"),
     "cluster": ("Cluster",),
     "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
-    "device": ("Device",),
+    "device": ("Device", "DevicePosition"),
     "model": ("ENDLESS", "Model", "Position"),
     "producer": ("BacklogFull", "Producer"),
+    "program": ("Program", "ProgramPosition", "ProgramRun"),
     "sweeps": ("Estimate", "Job", "collect", "estimate"),
 }
 
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
     from seamgrid._core import Error as Error
     from seamgrid._core import ShotSealed as ShotSealed
     from seamgrid._core import __version__ as __version__
-    from seamgrid._device_stream import DevicePosition as DevicePosition
+    from seamgrid._device_stream import Outcome as Outcome
     from seamgrid._device_stream import Update as Update
     from seamgrid.cluster import Cluster as Cluster
     from seamgrid.consumer import Consumer as Consumer
@@ -36,11 +37,15 @@ if TYPE_CHECKING:
     from seamgrid.decoder import Decoder as Decoder
     from seamgrid.decoder import Matching as Matching
     from seamgrid.device import Device as Device
+    from seamgrid.device import DevicePosition as DevicePosition
     from seamgrid.model import ENDLESS as ENDLESS
     from seamgrid.model import Model as Model
     from seamgrid.model import Position as Position
     from seamgrid.producer import BacklogFull as BacklogFull
     from seamgrid.producer import Producer as Producer
+    from seamgrid.program import Program as Program
+    from seamgrid.program import ProgramPosition as ProgramPosition
+    from seamgrid.program import ProgramRun as ProgramRun
     from seamgrid.sweeps import Estimate as Estimate
     from seamgrid.sweeps import Job as Job
     from seamgrid.sweeps import collect as collect

@@ -2,6 +2,7 @@
 
 import enum
 import os
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -128,6 +129,7 @@ class Update:
     failed: bool
     completes_shot: bool
     def edges(self) -> NDArray[np.int64]: ...
+    def outcomes(self) -> list[tuple[int, int, bool]]: ...
     def final(self, count: int, /) -> NDArray[np.bool_]: ...
     def observables(self, count: int, /) -> NDArray[np.bool_]: ...
     def prediction(self, count: int, /) -> NDArray[np.bool_]: ...
@@ -155,6 +157,29 @@ class Device(DeviceStream):
         sweep_bits: NDArray[np.uint8] | None,
         at: tuple[int, int] | None,
         ends_shot: bool,
+        blocks: bool,
+        /,
+    ) -> Refusal | None: ...
+
+class Block:
+    def __init__(self, name: str, circuit: str, next: list[str], /) -> None: ...
+
+class Program:
+    observable_count: int
+    held_back: int
+    def __init__(self, blocks: list[Block], error_model_of: Callable[[str], str], /) -> None: ...
+    def model(self) -> Model: ...
+    def with_windows_of(self, model: Model, /) -> Program: ...
+    def observables_of(self, block: str, /) -> list[int]: ...
+
+class ProgramRun(DeviceStream):
+    def __init__(self, program: Program, options: DeviceOptions, /) -> None: ...
+    def append(
+        self,
+        block: str,
+        bits: NDArray[np.uint8],
+        sweep_bits: NDArray[np.uint8] | None,
+        at: tuple[int, int] | None,
         blocks: bool,
         /,
     ) -> Refusal | None: ...

@@ -11,15 +11,15 @@ from numpy.typing import NDArray
 
 from seamgrid import _core
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
-from seamgrid.model import Model
 from seamgrid.producer import BacklogFull, WhenFull
 
 
-class DevicePosition(NamedTuple):
-    """A measurement of a device. Both numbers start at 0."""
+class Outcome(NamedTuple):
+    """What one use of a program's block adds to an observable: the parity of its measurements, corrected."""
 
-    shot: int
-    measurement: int  #: Within the shot.
+    block: int  #: Its number in the shot.
+    observable: int
+    value: bool
 
 
 class Update:
@@ -50,6 +50,11 @@ class Update:
     def prediction(self) -> NDArray[np.bool_]:
         """The observables that the shot's corrections have flipped so far."""
         return self._update.prediction(self._count)
+
+    @property
+    def outcomes(self) -> list[Outcome]:
+        """Those of a program that have now become final. Its observables are their sums."""
+        return [Outcome(*each) for each in self._update.outcomes()]
 
     @property
     def edges(self) -> NDArray[np.int64]:
@@ -84,8 +89,7 @@ class DeviceStream(SavedOnLeaving):
 
     _handle: _core.DeviceStream
 
-    def _adopt(self, handle: _core.DeviceStream, model: Model, num_observables: int, blocks: bool) -> None:
-        self.model = model
+    def _adopt(self, handle: _core.DeviceStream, num_observables: int, blocks: bool) -> None:
         self.num_observables = num_observables
         self._handle = handle
         self._blocks = blocks
@@ -93,16 +97,6 @@ class DeviceStream(SavedOnLeaving):
         self._is_awaited = False
         save_at_exit()
         weakref.finalize(self, _save_quietly, handle, os.getpid())
-
-    @property
-    def position(self) -> DevicePosition:
-        """Of the next measurement. On opening, that is where the stream ends."""
-        return DevicePosition(*self._handle.position())
-
-    @property
-    def acknowledged(self) -> DevicePosition:
-        """A device that opens the stream again will go on from here or later."""
-        return DevicePosition(*self._handle.acknowledged())
 
     @property
     def state(self) -> bytes:
@@ -191,4 +185,6 @@ class DeviceStream(SavedOnLeaving):
             self.flush()
 
     def _timed_out(self, timeout: float | None) -> TimeoutError:
-        return TimeoutError(f"after {timeout} s, the stream is saved up to {self.acknowledged}")
+        return TimeoutError(
+            f"after {timeout} s, the stream is saved up to the position {self._handle.acknowledged()}"
+        )

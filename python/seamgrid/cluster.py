@@ -14,6 +14,7 @@ from seamgrid.consumer import Consumer
 from seamgrid.device import Device, _Destination
 from seamgrid.model import ENDLESS, Model
 from seamgrid.producer import Producer, WhenFull
+from seamgrid.program import Program, ProgramRun
 
 if TYPE_CHECKING:
     from seamgrid._tasks import Work
@@ -127,6 +128,19 @@ class Cluster(SavedOnLeaving):
         return Device(
             circuit, dem=dem, rule=rule, rounds_per_shot=rounds_per_shot, core=core, buffer=buffer, _to=to
         )
+
+    def open_program(
+        self,
+        name: str,
+        program: Program,
+        *,
+        rule: str | None = None,
+        when_full: WhenFull = "block",
+        low_latency: bool = False,
+        user: str = "",
+    ) -> ProgramRun:
+        """As `open_device`, for a device that names each block as it runs."""
+        return ProgramRun(program, rule, _Destination(self._handle, user, name, low_latency, when_full))
 
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""

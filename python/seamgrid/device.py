@@ -12,6 +12,13 @@ from seamgrid.model import Model
 from seamgrid.producer import WhenFull
 
 
+class DevicePosition(NamedTuple):
+    """A measurement of a device. Both numbers start at 0."""
+
+    shot: int
+    measurement: int  #: Within the shot.
+
+
 class _Destination(NamedTuple):
     """Where a device's rounds are decoded. By default, that is in this process."""
 
@@ -65,7 +72,18 @@ class Device(DeviceStream):
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         handle = _core.Device(str(circuit), model._compiled, _to.options(rule), rounds_per_shot)
-        self._adopt(handle, model, model.num_observables, blocks)
+        self._adopt(handle, model.num_observables, blocks)
+        self.model = model
+
+    @property
+    def position(self) -> DevicePosition:
+        """Of the next measurement. On opening, that is where the stream ends."""
+        return DevicePosition(*self._handle.position())
+
+    @property
+    def acknowledged(self) -> DevicePosition:
+        """A device that opens the stream again will go on from here or later."""
+        return DevicePosition(*self._handle.acknowledged())
 
     def append_measurements(
         self, bits: ArrayLike, *, sweep_bits: ArrayLike | None = None, at: tuple[int, int] | None = None

@@ -18,7 +18,7 @@ char to_capital(char letter) { return letter >= 'a' && letter <= 'z' ? letter - 
 
 class Parser {
  public:
-  explicit Parser(std::string_view text) : rest_(text) { take("\xEF\xBB\xBF"); }
+  explicit Parser(std::string_view text) : size_(text.size()), rest_(text) { take(kByteOrderMark); }
 
   Circuit parse() {
     parse_block(circuit_.instructions, circuit_.counts, 0);
@@ -64,7 +64,8 @@ class Parser {
       for (; at_end_of_line() && take("\n"); line_++) continue;
       if (depth == 0 ? rest_.empty() : take("}")) return;
       if (rest_.empty()) expected("'}'");
-      Instruction instruction{.gate = &parse_name(), .counts = {.size = 1}, .line = line_};
+      const uint32_t offset = size_ - rest_.size();
+      Instruction instruction{.gate = &parse_name(), .counts = {.size = 1}, .line = line_, .offset = offset};
       if (instruction.gate->sort == Sort::kRepeat) {
         at_end_of_line();
         instruction.passes = number<uint64_t>("a count of passes");
@@ -166,6 +167,7 @@ class Parser {
     circuit_.observables = std::max(circuit_.observables, static_cast<uint32_t>(index) + 1);
   }
 
+  const size_t size_;
   std::string_view rest_;
   uint32_t line_ = 1;
   Circuit circuit_;

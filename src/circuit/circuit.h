@@ -13,6 +13,8 @@ constexpr uint32_t kMaxIndex =
 /// Of what is unrolled, in targets and instructions.
 constexpr uint64_t kMaxUnrolledSize = 1 << 26;
 
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 struct Target {
   enum class Sort : uint8_t { kQubit, kPauli, kRecord, kSweepBit };
   uint32_t index = 0;  ///< A record's counts back from the latest, which is 1.
@@ -42,6 +44,7 @@ struct Instruction {
   std::vector<Instruction> body;  ///< and what it repeats.
   Counts counts;                  ///< Of one pass.
   uint32_t line = 0;
+  uint32_t offset = 0;  ///< In the text.
 };
 
 /// Calls `visit` with each run of targets that go together, from the last to the first.

@@ -7,6 +7,7 @@
 #include "decode/edge_sort.h"
 #include "decode/ensemble.h"
 #include "decode/junction.h"
+#include "decode/kernel/state.h"
 #include "decode/parity.h"
 #include "decode/ratios/clusters.h"
 #include "decode/reference.h"
@@ -176,6 +177,7 @@ struct SegmentSteps::State {
   /// defects the model lacks.
   size_t add_windows(const KernelModel& model, std::span<const SegmentInput> segments) {
     kernel.start_batch(model);
+    if (model.model().steering() == Steering::kWeightsAndSlot) kernel.state().route = &model.model();
     size_t added = 0;
     for (const auto& [segment, defects] : segments) {
       if (kernel.is_full(segment.window)) break;

@@ -17,6 +17,7 @@ class CircuitConverter final : public Converter {
   uint32_t sweep_bits() const { return steps_.sweep_bits(); }
   void check_row_width(uint64_t width) const;
 
+  std::string_view unit() const override { return "measurement"; }
   uint64_t taken() const override { return converted_ + tape_.held(); }
   uint64_t converted() const override { return converted_; }
   Bytes state() const override;

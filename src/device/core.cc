@@ -70,17 +70,18 @@ Core::~Core() { send_or_report(); }
 void Core::send_or_report() {
   if (!line_->saves()) return;
   const std::lock_guard lock(writing_);
-  DevicePosition kept{position().shot, outbox_->next().round_in_shot == 0 ? 0 : converter_->converted()};
+  DevicePosition kept;
   std::string reason = "their rounds aren't whole, or depend on what follows";
   try {
     outbox_->send();
+    kept = outbox_->sent();
   } catch (const Error& error) {
     kept = outbox_->acknowledged();
     reason = error.what();
   }
   if (kept == position() || std::exchange(reported_, position()) == position()) return;
-  std::fputs(fmt::format("seamgrid: stream \"{}\": the measurements from {} of shot {} on aren't saved: {}\n",
-                         name_, kept.measurement, kept.shot, reason)
+  std::fputs(fmt::format("seamgrid: stream \"{}\": the {}s from {} of shot {} on aren't saved: {}\n", name_,
+                         converter_->unit(), kept.index, kept.shot, reason)
                  .c_str(),
              stderr);
 }
@@ -93,10 +94,9 @@ void Core::on_readable() {
 void Core::check_position(const DevicePosition& given) const {
   const DevicePosition next = position();
   if (given == next) return;
-  throw Error(
-      "the piece is {}: it starts at measurement {} of shot {}, but the device is at measurement {} of shot "
-      "{}",
-      given < next ? "late" : "early", given.measurement, given.shot, next.measurement, next.shot);
+  throw Error("the piece is {0}: it starts at {1} {2} of shot {3}, but the device is at {1} {4} of shot {5}",
+              given < next ? "late" : "early", converter_->unit(), given.index, given.shot, next.index,
+              next.shot);
 }
 
 std::optional<Update> Core::next_update() {
@@ -184,7 +184,18 @@ int DeviceStream::descriptor() {
 
 std::vector<DetectorPair> Update::detector_pairs() const {
   std::vector<DetectorPair> pairs;
-  append_detector_pairs(*model, extent.shot_length, extent.first.round_in_shot, edges, pairs);
+  if (slots.empty())
+    append_detector_pairs(*model, extent.shot_length, extent.first.round_in_shot, edges, pairs);
+  for (uint64_t r = 0, start = first_detector; r < slots.size();
+       start += model->kind(slots[r++], kEndless).detectors) {
+    const size_t earlier = pairs.size();
+    append_detector_pairs(*model, kEndless, slots[r], RoundsView(edges).slice(r, 1), pairs);
+    const int64_t shift = start - model->first_detector(slots[r], kEndless);
+    for (auto& [low, high] : std::span(pairs).subspan(earlier)) {
+      low += shift;
+      high += high < 0 ? 0 : shift;
+    }
+  }
   return pairs;
 }
 

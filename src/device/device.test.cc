@@ -38,7 +38,7 @@ class DeviceTest : public testing::Test {
 
   /// From where the device is, in pieces.
   void append_until(Device& device, size_t end) {
-    size_t next = device.position().shot * record_.size() / kShots + device.position().measurement;
+    size_t next = device.position().shot * record_.size() / kShots + device.position().index;
     for (size_t size = 0; next < end; next += size) {
       size = std::min<size_t>(random_() % 500, end - next);
       ASSERT_FALSE(device.append_measurements({ByteView(record_).subspan(next, size)}));
@@ -80,7 +80,7 @@ TEST_F(DeviceTest, GoesOnFromTheOneThatItFences) {
   Client other(cluster.file());
   const auto second = open(&other);
   EXPECT_EQ(second->position(), first->acknowledged());
-  EXPECT_NE(second->position().measurement, 0);
+  EXPECT_NE(second->position().index, 0);
   append_until(*second, record_.size());
   ASSERT_TRUE(second->close(kAges));
   while (const auto update = second->read(kAges)) count(*second, *update);

@@ -15,7 +15,11 @@ struct Reading {
   Round round = 0;  ///< Over the stream. It counts once this round is corrected.
   Words parities;   ///< Of the observables' measurements.
   Words final;      ///< The observables that no later round can change.
-  SG_FIELDS(round, parities, final)
+  /// A program's next block, which starts with that round or has no rounds. The parities are then its own
+  /// bits.
+  std::optional<uint32_t> block;
+  std::optional<uint32_t> slot;  ///< That round's, unless it follows the last round's.
+  SG_FIELDS(round, parities, final, block, slot)
 };
 
 /// Each batch has one (rounds/notes.h). So whatever is acknowledged can be both finished and gone on from.

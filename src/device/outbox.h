@@ -15,7 +15,9 @@ class Converter {
  public:
   virtual ~Converter() = default;
 
-  /// The measurements of the shot under way that it has taken,
+  /// What a position counts,
+  virtual std::string_view unit() const = 0;
+  /// how many of those it has taken of the shot under way,
   virtual uint64_t taken() const = 0;
   /// and those of them that its `state` covers.
   virtual uint64_t converted() const = 0;
@@ -49,6 +51,7 @@ class Outbox {
   /// Sends, and ends any shot under way.
   void seal();
 
+  DevicePosition sent() const { return ends_.back().second; }
   DevicePosition acknowledged();
   /// Moves out the readings of the rounds before `end`, which were sent. Unlike the rest, it is the reader's.
   void take_readings(Round end, std::vector<Reading>& out);

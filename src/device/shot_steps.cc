@@ -5,8 +5,6 @@
 #include <optional>
 
 #include "base/error.h"
-#include "base/hash.h"
-#include "rounds/samples/bits.h"
 
 namespace seamgrid::device {
 namespace {
@@ -176,12 +174,7 @@ void ShotSteps::summarise(const Model& model, Round shot_length) {
     lookback_ = std::max(lookback_, step.lookback);
     starts_.push_back(starts_.back() + step.measurements);
     if (slot >= folding_.head && slot < folding_.head + folding_.period) in_period_ += step.measurements;
-    Words numbers{step.measurements, step.detectors};
-    for (const auto& [a, b] : step.words) numbers.insert(numbers.end(), {a, b});
-    for (const auto& [a, b] : step.terms) numbers.insert(numbers.end(), {a, b});
-    for (const auto& [a, b] : step.sweeps) numbers.insert(numbers.end(), {a, b});
-    for (const auto& [a, b] : step.inclusions) numbers.insert(numbers.end(), {a, b});
-    fingerprint_ = checksum(bits_of(numbers), fingerprint_);
+    fingerprint_ = step.fingerprint(fingerprint_);
   }
   if (shot_length != kEndless) return;
   const Round last_rounds = std::max({folding_.tail, model.folding().tail, 1U});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/scratch.h"
 #include "rounds/samples/bits.h"
 
@@ -24,6 +25,15 @@ void add_word(std::span<const circuit::Detector> detectors, uint32_t end, Step& 
 }
 
 }  // namespace
+
+uint64_t Step::fingerprint(uint64_t seed) const {
+  Words numbers{measurements, detectors};
+  for (const auto& [a, b] : words) numbers.insert(numbers.end(), {a, b});
+  for (const auto& [a, b] : terms) numbers.insert(numbers.end(), {a, b});
+  for (const auto& [a, b] : sweeps) numbers.insert(numbers.end(), {a, b});
+  for (const auto& [a, b] : inclusions) numbers.insert(numbers.end(), {a, b});
+  return checksum(bits_of(numbers), seed);
+}
 
 std::vector<Step> make_steps(std::span<const circuit::Detector> detectors, std::span<const uint32_t> sizes,
                              std::span<const circuit::Inclusion> inclusions, uint32_t begin, uint32_t end) {

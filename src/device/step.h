@@ -33,6 +33,8 @@ struct Step {
   std::vector<std::pair<uint32_t, uint32_t>> sweeps;      ///< A detector, and a sweep bit that flips it.
   std::vector<std::pair<uint32_t, uint32_t>> inclusions;  ///< An observable, and its measurement's `back`.
   bool operator==(const Step&) const = default;
+
+  uint64_t fingerprint(uint64_t seed) const;
 };
 
 /// Cuts measurements `begin` up to `end` of a shot into a step for each of `sizes`, which count the

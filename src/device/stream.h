@@ -11,10 +11,10 @@ class Core;
 
 constexpr Duration kNoTimeout = std::chrono::hours(1'000'000);
 
-/// A measurement of a device. Both numbers start at 0.
+/// A measurement of a device, or a block of a program. Both numbers start at 0.
 struct DevicePosition {
   uint64_t shot = 0;
-  uint64_t measurement = 0;  ///< Within the shot.
+  uint64_t index = 0;  ///< Within the shot.
   auto operator<=>(const DevicePosition&) const = default;
 };
 
@@ -28,6 +28,13 @@ struct DeviceOptions {
   std::function<void()> check_interrupt;  ///< As in `ClientOptions`.
 };
 
+/// What one use of a program's block adds to an observable: the parity of its measurements, corrected.
+struct Outcome {
+  uint64_t block = 0;  ///< Its number in the shot.
+  uint32_t observable = 0;
+  bool value = false;
+};
+
 /// What the corrections of some more rounds of a shot have shown.
 struct Update {
   Extent extent;  ///< Those rounds.
@@ -39,8 +46,13 @@ struct Update {
   std::vector<uint64_t> observables;  ///< If it is final: the parity of its measurements, corrected.
   std::vector<uint64_t> prediction;   ///< The shot's corrections so far flip it.
 
+  /// Those that have now become final. A program's observables are their sums, and are final only in the end.
+  std::vector<Outcome> outcomes;
+
   RoundLists edges;
   std::shared_ptr<const Model> model;
+  std::vector<uint32_t> slots;  ///< Of a program's rounds,
+  uint64_t first_detector = 0;  ///< and where they start in the shot.
 
   /// The edges, by the numbers that their detectors have in the shot.
   std::vector<DetectorPair> detector_pairs() const;
@@ -63,7 +75,7 @@ class DeviceStream {
   virtual ~DeviceStream();
 
   const Model& model() const;
-  /// Of the next measurement. On opening, that is where the stream ends.
+  /// Of the next measurement or block. On opening, that is where the stream ends.
   DevicePosition position() const;
   /// A device that opens the stream again will go on from here or later.
   DevicePosition acknowledged() const;

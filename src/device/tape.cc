@@ -4,13 +4,14 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/scratch.h"
 #include "rounds/samples/bits.h"
 
 namespace seamgrid::device {
 
-Tape::Tape(uint32_t lookback, ByteView recent)
-    : lookback_(lookback), bytes_(lookback / 8 + 24), cursor_(64 + lookback), end_(cursor_) {
-  std::ranges::copy(recent.first(std::min<size_t>(recent.size(), (lookback + 7) / 8)), &bytes_[8]);
+Tape::Tape(uint32_t lookback, ByteView recent, uint64_t held)
+    : lookback_(lookback), bytes_((lookback + held) / 8 + 24), cursor_(64 + lookback), end_(cursor_ + held) {
+  std::ranges::copy(recent.first(std::min(recent.size(), (lookback + held + 7) / 8)), &bytes_[8]);
 }
 
 void Tape::append(ByteView measurements) {
@@ -42,9 +43,11 @@ void Tape::append(ByteView measurements) {
   end_ += measurements.size();
 }
 
-Bytes Tape::recent() const {
-  Bytes bits((lookback_ + 7) / 8);
-  for (size_t i = 0; i < bits.size(); i++) bits[i] = word(lookback_ - 8 * i);
+Bytes Tape::recent(uint64_t held) const {
+  Bytes bits((lookback_ + held + 7) / 8);
+  const uint64_t first = cursor_ - lookback_;
+  for (size_t i = 0; i < bits.size(); i++)
+    bits[i] = load_unaligned<uint16_t>(&bytes_[first / 8 + i]) >> first % 8;
   return bits;
 }
 

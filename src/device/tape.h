@@ -13,8 +13,9 @@ class Tape {
   /// The bits that one unaligned load gives at any offset.
   static constexpr uint32_t kWordBits = 56;
 
-  /// It keeps `lookback` measurements before the cursor. At first they are `recent`, or 0 if that is empty.
-  explicit Tape(uint32_t lookback, ByteView recent = {});
+  /// It keeps `lookback` measurements before the cursor. At first those and the `held` ones are `recent`, or
+  /// 0.
+  explicit Tape(uint32_t lookback, ByteView recent = {}, uint64_t held = 0);
 
   /// Takes a byte for each measurement. Throws `Error`, and takes nothing, unless each is 0 or 1.
   void append(ByteView measurements);
@@ -27,8 +28,10 @@ class Tape {
     std::memcpy(&bits, &bytes_[(cursor_ - back) / 8], sizeof bits);
     return bits >> (cursor_ - back) % 8;
   }
-  /// The lookback, packed.
-  Bytes recent() const;
+  /// The measurement that lies `back` before the end of those held.
+  bool latest(uint32_t back) const { return (bytes_[(end_ - back) / 8] >> (end_ - back) % 8 & 1) != 0; }
+  /// The lookback and so many of the held measurements, packed.
+  Bytes recent(uint64_t held = 0) const;
 
  private:
   uint32_t lookback_;

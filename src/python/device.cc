@@ -18,7 +18,7 @@ auto observable_bits(std::vector<uint64_t> Update::*words) {
   };
 }
 
-Place place_of(const DevicePosition& position) { return {position.shot, position.measurement}; }
+Place place_of(const DevicePosition& position) { return {position.shot, position.index}; }
 
 std::optional<Update> read(DeviceStream& self, Seconds timeout) {
   std::optional<Update> update;
@@ -52,6 +52,13 @@ void bind_stream(nb::module_& module) {
       .def_ro("failed", &Update::failed)
       .def_prop_ro("completes_shot", &Update::completes_shot)
       .def("edges", [](const Update& self) { return to_array(self.detector_pairs()); })
+      .def("outcomes",
+           [](const Update& self) {
+             nb::list all;
+             for (const auto& [block, observable, value] : self.outcomes)
+               all.append(nb::make_tuple(block, observable, value));
+             return all;
+           })
       .def("final", observable_bits(&Update::final))
       .def("observables", observable_bits(&Update::observables))
       .def("prediction", observable_bits(&Update::prediction));
@@ -83,6 +90,7 @@ void bind_stream(nb::module_& module) {
 
 void bind_device(nb::module_& module) {
   bind_stream(module);
+  bind_program(module);
   nb::class_<Device, DeviceStream>(module, "Device")
       .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>>(), nb::arg(),
            nb::arg(), nb::arg(), nb::arg().none(), WithoutGil())

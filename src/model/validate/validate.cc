@@ -45,7 +45,6 @@ std::set<std::pair<uint32_t, uint32_t>> validation::successive_kinds(const Model
 }
 
 void Model::validate() const {
-  require(version_ != kSteeredVersion, "nothing decodes its version");
   const uint64_t slots = uint64_t{folding_.head} + folding_.period + folding_.tail;
   require(slots >= 1 && slots <= kMaxUnrolledRounds && slot_kinds_.size() == slots &&
               slot_starts_.size() == slots + 1 && slot_starts_[0] == 0,

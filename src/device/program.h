@@ -1,0 +1,56 @@
+#pragma once
+
+#include "device/device.h"
+
+namespace seamgrid {
+
+namespace device {
+struct CompiledProgram;
+}
+
+struct Block {
+  std::string name;
+  std::string circuit;            ///< Stim's text. Its `rec`s may reach into the blocks before.
+  std::vector<std::string> next;  ///< The blocks that may follow it. If none may, it ends a shot.
+};
+
+/// Gives the text of a circuit's error model, as `stim analyze_errors --decompose_errors` does.
+using ErrorModelOf = std::function<std::string(const std::string& circuit)>;
+
+/// Blocks, compiled for every order that they may come in. Immutable, and cheap to copy. See docs/device.md.
+class Program {
+ public:
+  /// The first block starts each shot. Throws `Error` if they can't be a program.
+  Program(std::span<const Block> blocks, const ErrorModelOf& error_model_of);
+
+  const Model& model() const { return model_; }
+  /// Throws `Error` if those are no windows.
+  Program with_windowing(const Windowing& windowing) const;
+  uint32_t observable_count() const;
+  /// Those that the block includes.
+  std::vector<uint32_t> observables_of(std::string_view block) const;
+  /// How many rounds of the blocks that were appended are held back, since their graph depends on what
+  /// follows.
+  uint32_t held_back() const;
+
+ private:
+  friend class ProgramRun;
+
+  std::shared_ptr<const device::CompiledProgram> compiled_;
+  Model model_;
+};
+
+/// A device that names each block as it runs. Its positions count blocks.
+class ProgramRun final : public DeviceStream {
+ public:
+  explicit ProgramRun(const Program& program, const DeviceOptions& options = {});
+
+  /// Takes all the measurements of the next block. Otherwise it is as `Device::append_measurements`.
+  [[nodiscard]] std::optional<Refusal> append(std::string_view block, const Measurements& measurements,
+                                              Duration timeout = kNoTimeout);
+
+ private:
+  const std::shared_ptr<const device::CompiledProgram> program_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,134 @@
+#include "device/program/converter.h"
+
+#include "base/pack.h"
+
+namespace seamgrid::device {
+namespace {
+
+struct State {
+  uint64_t fingerprint = 0;
+  uint64_t taken = 0;
+  Bytes path;
+  uint64_t round = 0;
+  std::vector<BlockBits> parities;
+  Bytes sweep_bits;
+  uint64_t held = 0;
+  Bytes tape;
+  SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape)
+};
+
+}  // namespace
+
+ProgramConverter::ProgramConverter(std::shared_ptr<const CompiledProgram> program)
+    : program_(std::move(program)),
+      order_(program_->cover.order),
+      code_(program_->model),
+      tape_(program_->lookback) {}
+
+void ProgramConverter::check(BlockId block, const Measurements& piece) const {
+  const std::string& name = order_.names[block];
+  if (shot_.taken == 0 && block != 0)
+    throw Error("a shot starts with block \"{}\", not \"{}\"", order_.names[0], name);
+  if (shot_.taken != 0 && order_.next[shot_.path.back()].find(block) == BlockPath::npos) {
+    throw Error("block \"{}\" can't follow \"{}\"; the program allows {}", name,
+                order_.names[shot_.path.back()], order_.describe(order_.next[shot_.path.back()]));
+  }
+  if (const uint64_t wanted = program_->cover.blocks[block]->circuit.counts.measurements;
+      piece.bits.size() != wanted)
+    throw Error("block \"{}\" has {} measurements, but {} were given", name, wanted, piece.bits.size());
+  if (piece.sweep_bits.empty()) return;
+  if (shot_.taken != 0) throw Error("the sweep bits are late: give them with their shot's first block");
+  if (piece.sweep_bits.size() != program_->sweep_bits || std::ranges::max(piece.sweep_bits) > 1)
+    throw Error("the program has {} sweep bits, each 0 or 1, and {} were given", program_->sweep_bits,
+                piece.sweep_bits.size());
+}
+
+void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& outbox) {
+  check(block, piece);
+  tape_.append(piece.bits);
+  if (shot_.taken++ == 0) shot_.sweep_bits.assign(piece.sweep_bits.begin(), piece.sweep_bits.end());
+  shot_.path.push_back(block);
+  BlockBits& parities = shot_.parities.emplace_back();
+  for (const auto& [bit, back] : program_->inclusions[block]) {
+    if (tape_.latest(back)) flip_bit(parities, bit);
+  }
+  const bool ends_shot = order_.ends_shot(block);
+  const uint64_t held_back = ends_shot ? 0 : program_->cover.reach.after;
+  for (uint64_t left = order_.rounds_in(shot_.path) - shot_.round; left > held_back; left--) {
+    convert({}, ends_shot && left == 1, outbox);
+    outbox.cut_if_large();
+  }
+  if (ends_shot) forget_shot();
+}
+
+void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outbox) {
+  while (!shot_.parities.empty()) {
+    const size_t use = shot_.path.size() - shot_.parities.size();
+    if (!is_last && order_.rounds_in(BlockPathView(shot_.path).substr(0, use)) > shot_.round) break;
+    outbox.note({.parities = {shot_.parities[0].begin(), shot_.parities[0].end()}, .block = shot_.path[use]});
+    shot_.parities.erase(shot_.parities.begin());
+  }
+  const auto [context, first] =
+      context_in(order_, program_->cover.reach, BlockPath(shot_.path) += guessed, shot_.round);
+  shot_.path.erase(0, first);
+  shot_.round = context.round + 1;
+  const uint32_t slot = program_->slots.at(context);
+  if (std::exchange(next_slot_, slot + 1) != slot) outbox.note({.slot = slot});
+  if (tape_.held() < program_->steps[slot].measurements)
+    throw Error("the note that the run resumed from is malformed");
+  Words none;
+  const std::span<const uint32_t> defects = runner_.run(program_->steps[slot], tape_, shot_.sweep_bits, none);
+  items_.assign(defects.begin(), defects.end());
+  items_.push_back(code_.slot_item(slot));
+  outbox.add_round(items_, is_last ? outbox.next().round_in_shot + 1 : kEndless);
+}
+
+void ProgramConverter::seal(Outbox& outbox) {
+  // The last rounds need some graph, though their edges onwards will end in the boundary.
+  BlockPath guessed;
+  for (BlockId last = shot_.taken == 0 ? 0 : shot_.path.back();
+       !order_.ends_shot(last) && order_.rounds_in(guessed) < program_->cover.reach.after;)
+    guessed += last = order_.next[last].front();
+  // Had no round followed, the last would have taken measurements that never came.
+  const uint64_t dropped = order_.rounds_in(guessed) == 0 ? 1 : 0;
+  while (shot_.round + dropped < order_.rounds_in(shot_.path)) convert(guessed, false, outbox);
+  forget_shot();
+}
+
+void ProgramConverter::forget_shot() {
+  tape_.advance(tape_.held());
+  shot_ = {};
+  next_slot_.reset();
+}
+
+Bytes ProgramConverter::state() const {
+  return pack(State{program_->fingerprint,
+                    shot_.taken,
+                    {shot_.path.begin(), shot_.path.end()},
+                    shot_.round,
+                    shot_.parities,
+                    shot_.sweep_bits,
+                    tape_.held(),
+                    tape_.recent(tape_.held())});
+}
+
+void ProgramConverter::restore(ByteView bytes, const Extent& /*last*/) {
+  if (std::get<0>(unpack<std::tuple<uint64_t>>(bytes)) != program_->fingerprint)
+    throw Error("its shot under way has other blocks");
+  State state = unpack<State>(bytes);
+  shot_ = {state.taken,
+           {state.path.begin(), state.path.end()},
+           state.round,
+           std::move(state.parities),
+           std::move(state.sweep_bits)};
+  bool is_sound =
+      !state.path.empty() && state.path[0] < order_.next.size() && state.held <= 8 * state.tape.size();
+  for (size_t use = 1; is_sound && use < state.path.size(); use++)
+    is_sound = order_.next[state.path[use - 1]].find(state.path[use]) != BlockPath::npos;
+  if (!is_sound || shot_.taken < state.path.size() || shot_.parities.size() > state.path.size() ||
+      shot_.round > order_.rounds_in(shot_.path))
+    throw Error("its last note is malformed");
+  tape_ = Tape(program_->lookback, state.tape, state.held);
+}
+
+}  // namespace seamgrid::device

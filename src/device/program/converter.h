@@ -1,0 +1,49 @@
+#pragma once
+
+#include "device/outbox.h"
+#include "device/program/compiled.h"
+#include "rounds/steering.h"
+
+namespace seamgrid::device {
+
+/// Converts a program's blocks. It holds a round back until it has all of that round's context.
+class ProgramConverter final : public Converter {
+ public:
+  explicit ProgramConverter(std::shared_ptr<const CompiledProgram> program);
+
+  /// As in `ProgramRun`. If it throws `Error`, nothing changes.
+  void append(BlockId block, const Measurements& piece, Outbox& outbox);
+
+  std::string_view unit() const override { return "block"; }
+  uint64_t taken() const override { return shot_.taken; }
+  uint64_t converted() const override { return shot_.taken; }
+  Bytes state() const override;
+  void restore(ByteView state, const Extent& last) override;
+  void seal(Outbox& outbox) override;
+
+ private:
+  struct Shot {
+    uint64_t taken = 0;  ///< Blocks.
+    BlockPath path;      ///< The latest of them: from the next round's context on.
+    uint64_t round = 0;  ///< The next, from the path's start.
+    /// Of the own observables of the path's last blocks: those that have no reading yet.
+    std::vector<BlockBits> parities;
+    Bytes sweep_bits;
+  };
+
+  void check(BlockId block, const Measurements& piece) const;
+  /// Gives the next round. The path and the `guessed` blocks after it hold its context.
+  void convert(BlockPathView guessed, bool is_last, Outbox& outbox);
+  void forget_shot();
+
+  const std::shared_ptr<const CompiledProgram> program_;
+  const BlockGraph& order_;
+  const SteeringCode code_;
+  Tape tape_;
+  Shot shot_;
+  std::optional<uint32_t> next_slot_;  ///< The one that needs no reading.
+  StepRunner runner_;
+  std::vector<uint32_t> items_;
+};
+
+}  // namespace seamgrid::device

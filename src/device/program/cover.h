@@ -1,0 +1,69 @@
+#pragma once
+
+#include "circuit/circuit.h"
+#include "device/program.h"
+#include "device/program/plan.h"
+#include "model/graph/layers.h"
+
+namespace seamgrid::device {
+
+struct ParsedBlock {
+  /// Throws `Error`, naming the block and the line.
+  ParsedBlock(const std::string& name, std::string_view text);
+
+  circuit::Circuit circuit;
+  circuit::Unrolled unrolled;
+  /// Without its observables, which Stim would refuse if they are random.
+  std::string text_for_stim;
+  /// Its round r has detectors cuts[r] up to cuts[r + 1].
+  std::vector<uint32_t> cuts;
+};
+
+/// A program's cover (plan.h), as one flat model. Detectors and rounds are numbered through all its shots.
+struct Cover {
+  struct Shot {
+    BlockPath path;
+    uint32_t first_round = 0;
+    uint32_t first_slot = 0;  ///< In the model, which has empty rounds between the shots.
+  };
+
+  /// One of its rounds.
+  struct Place {
+    const Shot* shot;
+    uint32_t use;    ///< Its block's place in the shot's path.
+    uint32_t round;  ///< In the shot.
+    uint32_t round_in_block;
+
+    BlockId block() const { return shot->path[use]; }
+    uint32_t slot() const { return shot->first_slot + round; }
+  };
+
+  std::vector<Place> places() const;
+  /// The place in the graph of an edge of that round's kind.
+  uint32_t number_of(const Edge& edge, const Place& at, const Graph& graph) const;
+
+  std::vector<std::shared_ptr<ParsedBlock>> blocks;
+  BlockGraph order;
+  uint32_t qubits = 0;
+  Reach reach;
+  std::vector<Shot> shots;
+  Layers layers;
+};
+
+/// The errors of a cover.
+struct CoverErrors {
+  FlatDem dem;
+  Graph graph;
+};
+CoverErrors find_errors(const Cover& cover, const ErrorModelOf& error_model_of);
+
+struct CompiledCover {
+  Cover cover;
+  CoverErrors errors;
+  /// With no observables or windows, and with rounds that don't yet name their slots.
+  Model model;
+};
+/// Throws `Error` if the blocks can't be a program.
+CompiledCover compile_cover(std::span<const Block> blocks, const ErrorModelOf& error_model_of);
+
+}  // namespace seamgrid::device

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "device/program/frames.h"
+
+namespace seamgrid::device {
+
+/// See frames.h.
+struct Effect {
+  uint32_t back = 0;  ///< How many blocks the error lies before that of the edge's round.
+  BlockBits bits{};
+  auto operator<=>(const Effect&) const = default;
+};
+
+struct Effects {
+  std::vector<Effect> distinct{Effect{}};
+  std::vector<std::vector<uint32_t>> of_edges;  ///< By slot and edge: a place in `distinct`.
+  /// By block and own observable: the last round with an edge that can change it, from the block's first.
+  std::vector<std::vector<uint32_t>> last_rounds;
+};
+
+/// Each edge gets the effect of its likeliest error. Throws `Error` if one has none nearby.
+Effects find_effects(const CompiledCover& compiled, const Frames& frames);
+
+}  // namespace seamgrid::device
