@@ -152,7 +152,7 @@ class Ensemble:
         gaps = {round_of[d]: spans[d] for d in sorted(spans, key=spans.__getitem__, reverse=True)}
         while gaps and min(gaps.values()) <= 12 + n:
             gap, middle = min((gap, r) for r, gap in gaps.items())
-            most, begin, end = gap + 25 + 3 * n // 2, middle, middle
+            most, begin, end = gap + 15 + 9 * n // 10, middle, middle
             while gaps.get(begin - 1, math.inf) <= most:
                 begin -= 1
             while gaps.get(end, math.inf) <= most:
@@ -183,10 +183,10 @@ class Ensemble:
         near = region.union(*(partner for edge in at_region for partner in self.partners(edge))) - {BOUNDARY}
         edges = self.inner_edges(slab)
         freed = {edge for edge in self.result & edges if near.intersection(edge)}
-        bests, trials = Bests(self), n // 2 * 4
+        bests, trials = Bests(self), n // 4 * 4
         for number in range(trials):
             bests.add(self.result ^ freed ^ self.trial(number, slab, edges, rule.toggled(set(), freed)))
-            if number % 4 == 3 and bests.take_stock() > 32 * n - 32 * n * number // (2 * trials):
+            if number % 4 == 3 and bests.take_stock() > 48 * n - 48 * n * number // (2 * trials):
                 break
         self.result = bests.winner()
 

@@ -141,7 +141,7 @@ bool ShotDecoder::predict(Round shot_length, RoundsView defects, std::span<uint6
 size_t ShotDecoder::shots_together(Round shot_length) const {
   // Enough to fill the vectors of each tick, and few enough to stay in the cache.
   constexpr double kDefects = 6000;
-  constexpr double kPlaces = 1 << 20;
+  const double places = state_->model.version() == kMatchedVersion ? 1 << 15 : 1 << 20;
   constexpr double kRounds = 1 << 14;
   if (state_->model.version() == 1 || shot_length == kEndless || shot_length > kRounds) return 1;
   const Model& model = state_->model;
@@ -154,7 +154,7 @@ size_t ShotDecoder::shots_together(Round shot_length) const {
   double defects = 1;
   for (Round round = 0; round < shot_length; round++)
     defects += defects_by_kind[model.kind_index(round, shot_length)];
-  return std::max(1.0, std::min({kDefects / defects, kPlaces / widest / shot_length, kRounds / shot_length}));
+  return std::max(1.0, std::min({kDefects / defects, places / widest / shot_length, kRounds / shot_length}));
 }
 
 bool ShotDecoder::predict_together(Round shot_length, RoundsView shots, std::span<uint64_t> observables) {

@@ -24,12 +24,12 @@ struct Effort {
   explicit Effort(int distance) : size(std::clamp(distance, kShortestDistance, kLongestDistance) * 3 / 2) {}
 
   int size;
-  int gate = 12 + size;            ///< The widest gap that gets a region.
-  int margin = 25 + 3 * size / 2;  ///< A region's vertices have at most this over its gap.
-  int trials = size / 2 * 4;
+  int gate = 12 + size;             ///< The widest gap that gets a region.
+  int margin = 15 + 9 * size / 10;  ///< A region's vertices have at most this over its gap.
+  int trials = size / 4 * 4;
 
   /// The lead in score that ends the trials, after `done` of them.
-  int sure_lead(int done) const { return 32 * size - 32 * size * (done - 1) / (2 * trials); }
+  int sure_lead(int done) const { return 48 * size - 48 * size * (done - 1) / (2 * trials); }
 };
 
 // Trials.
