@@ -6,6 +6,7 @@
 #include <map>
 
 #include "decode/kernel/state.h"
+#include "grid/chain/chain.h"
 #include "grid/scratch.h"
 #include "grid/settle_alone/finishers.h"
 #include "grid/settle_alone/settle_tree.h"
@@ -36,6 +37,7 @@ class Simulator final : public Outbox {
       now_ = next.key();
       handle(next.mapped());
     }
+    if (units_[0].part->refutes_baton()) return {.batons_refuted = 1};
     const auto has_rounds = [](const Unit& unit) { return unit.part->result_rounds().size() != 0; };
     const bool failed = std::ranges::find_if(units_, has_rounds)->part->failed();
     if (!failed) result_.edges.emplace();
@@ -46,9 +48,18 @@ class Simulator final : public Outbox {
       EXPECT_EQ(unit.part->failed(), failed);
       if (!failed && unit.part->finished()) take_edges(*unit.part);
     }
-    EXPECT_EQ(rounds_.rounds(), failed ? 0 : window_.slab.rounds());
+    const Leg& leg = window_.leg;
+    EXPECT_EQ(rounds_.rounds(), failed ? leg.begin : leg.has_scout() ? leg.end : window_.slab.rounds());
     return result_;
   }
+
+  /// What the legs so far leave.
+  struct Handed {
+    RoundLists rounds;
+    Blob baton;
+  };
+  void follow(const Handed& before) { rounds_ = before.rounds; }
+  Handed handed() const { return {rounds_, baton_}; }
 
  private:
   struct Unit {
@@ -80,6 +91,7 @@ class Simulator final : public Outbox {
   void take_edges(WindowPart& part) {
     const auto [begin, end] = part.result_rounds();
     ASSERT_EQ(begin, rounds_.rounds());
+    baton_ = Blob(part.take_baton());
     const uint32_t first = begin - (begin == 0 ? 0 : 1);
     RoundLists edges;
     part.append(window_.slab.begin + first, window_.slab.begin + end, edges);
@@ -125,12 +137,47 @@ class Simulator final : public Outbox {
   BoxIndex moving_ = 0;
   SimulatedWindow result_;
   RoundLists rounds_;
+  Blob baton_;
 };
 
 }  // namespace
 
 SimulatedWindow simulate_window(const GridWindow& window, RoundsView defects, std::mt19937_64& random) {
   return Simulator(window, defects, random).run();
+}
+
+SimulatedWindow simulate_legs(const GridWindow& window, RoundsView defects, std::mt19937_64& random) {
+  const uint32_t least = least_leg_rounds(window.model->model());
+  const uint32_t rounds = window.slab.rounds();
+  SimulatedWindow all;
+  std::vector<Simulator::Handed> legs(1);
+  while (legs.back().rounds.rounds() != rounds) {
+    GridWindow leg = window;
+    leg.leg = {static_cast<uint32_t>(legs.back().rounds.rounds()), 0, legs.back().baton};
+    const uint32_t end = leg.leg.begin + least + random() % (rounds / 4 + 1);
+    const uint32_t scout_end = end + least + random() % (rounds / 4 + 1) + all.batons_refuted;
+    if (scout_end <= rounds) {
+      leg.leg.end = end;
+      leg.slab.end = leg.slab.begin + scout_end;
+    }
+    Simulator simulator(leg, defects, random);
+    simulator.follow(legs.back());
+    const SimulatedWindow result = simulator.run();
+    if (result.batons_refuted != 0) {
+      all.batons_refuted++;
+      legs.pop_back();
+    } else if (result.edges) {
+      all.batons_held += leg.leg.begin != 0;
+      legs.push_back(simulator.handed());
+    } else {
+      return simulate_window(window, defects, random);
+    }
+  }
+  all.edges.emplace();
+  for (uint32_t round = 0; round < rounds; round++) {
+    for (const EdgeIndex edge : legs.back().rounds[round]) all.edges->push_back({round, edge});
+  }
+  return all;
 }
 
 }  // namespace seamgrid

@@ -18,6 +18,21 @@ enum class Effort : uint8_t {
   kUnbounded,
 };
 
+/// A chain may decode a window in *legs*, as its rounds come. The slab is then the rounds so far. Those past
+/// the leg's end go to a *scout*: a slice that stands in for all later ones, and whose edges are dropped. The
+/// next leg finds whether it did so faithfully (chain/baton.h). If every leg does, all have the window's
+/// edges.
+struct Leg {
+  // Rounds of the slab. Each is `least_leg_rounds` or more from the other and from the slab's ends, or 0.
+  uint32_t begin = 0;
+  uint32_t end = 0;  ///< 0 for the last leg.
+  Blob baton;        ///< From the leg that ended at `begin`.
+  SG_FIELDS(begin, end, baton)
+
+  bool has_scout() const { return end != 0; }
+  bool is_whole() const { return begin == 0 && end == 0; }
+};
+
 /// How a window is split. Each box's rounds follow from this and the model.
 struct Split {
   GridShape shape;
@@ -27,6 +42,7 @@ struct Split {
   /// For a chain: by box, how quick its unit is, from 1. Quicker ones get more rounds. Empty if all are
   /// alike.
   std::span<const uint8_t> speeds;
+  Leg leg;
 };
 
 /// What all units of one window agree on beforehand. The model and the layout must outlive the parts.
@@ -72,8 +88,12 @@ class WindowPart : public WindowEdges {
   /// Whether the window needs the last resort, or the grid gave up. Either way it is one unit's job. All
   /// parts with rounds agree.
   virtual bool failed() const = 0;
+  /// Whether it failed because the leg before was misled by its scout. The other parts then never finish.
+  virtual bool refutes_baton() const { return false; }
+  /// One part of a leg with a scout has it.
+  virtual Bytes take_baton() { return {}; }
   /// `append` gives the edges of `reference_slab` in these rounds, and in the one before. In the order of the
-  /// boxes, they part the window.
+  /// boxes, they part the window, or the leg.
   virtual RoundRange result_rounds() const = 0;
   virtual GridCounts counts() const = 0;
   /// False if each unit had whole parts of the graph, with no edge between them.

@@ -81,6 +81,8 @@ struct Coverage {
   uint64_t overtaken = 0;
   uint64_t guidance_mattered = 0;
   uint64_t regrown = 0;
+  uint64_t batons_held = 0;
+  uint64_t batons_refuted = 0;
 };
 
 class GridTest : public testing::Test {
@@ -115,6 +117,8 @@ class GridTest : public testing::Test {
       };
       run({1, 1, layout.shape().t}, GridProtocol::kChain);
       run({2, 1, std::min(layout.shape().units(), 256U)}, GridProtocol::kChain);
+      check_legs({{{1, 1, layout.shape().t}, GridProtocol::kChain, slab, rule}, &*model_}, defects,
+                 expected[rule]);
       counts = run(layout.shape(), GridProtocol::kSettleAlone);
     }
     seen_.windows++;
@@ -123,6 +127,15 @@ class GridTest : public testing::Test {
     seen_.regrown += counts.exchanges > 4 * model_->half_passes(kRules.back()).size();
     if (expected[Rule::kPlain]) note_geometry(layout, slab, *expected[Rule::kPlain]);
     return counts;
+  }
+
+  void check_legs(const GridWindow& window, RoundsView defects,
+                  const std::optional<std::vector<SlabEdge>>& expected) {
+    const SimulatedWindow got = simulate_legs(window, defects, delays_);
+    EXPECT_TRUE(got.edges == expected)
+        << "window " << seen_.windows << " in legs, " << rule_name(window.rule);
+    seen_.batons_held += got.batons_held;
+    seen_.batons_refuted += got.batons_refuted;
   }
 
   /// A grid leaves such a window to one unit's last resort.
@@ -255,6 +268,7 @@ TEST_F(GridTest, RandomGraphsWithHubsHeraldsAndDistantBackersGiveTheReferencesEd
   }
   EXPECT_EQ(seen, (std::array{true, true, true, true}));
   EXPECT_LT(seen_.failures, seen_.windows / 2);
+  EXPECT_GT(seen_.batons_held, 0);
 }
 
 TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
@@ -285,7 +299,14 @@ TEST_F(GridTest, ManyDenseCutsGiveTheKernelsEdges) {
     }
     const GridWindow window{{{1, 1, 40}, GridProtocol::kChain, slab, Rule::kCorrelated}, &*model_};
     EXPECT_TRUE(simulate_window(window, defects, delays_).edges == expected) << "window " << seen_.windows;
+    if (seen_.windows % 4 != 0) continue;
+    check_legs(
+        {{{1, 1, 1 + static_cast<uint32_t>(delays_() % 3)}, GridProtocol::kChain, slab, Rule::kCorrelated},
+         &*model_},
+        defects, expected);
   }
+  EXPECT_GT(seen_.batons_held, 0);
+  EXPECT_GT(seen_.batons_refuted, 0);
 }
 
 TEST_F(GridTest, ThickSlicesGiveTheReferencesEdges) {

@@ -14,6 +14,8 @@ constexpr Duration kBehindAfter = std::chrono::milliseconds(50);
 /// A subscription that sends nothing for so long may have been left for another, by a consumer that is cut
 /// off.
 constexpr Duration kStuckAfter = std::chrono::seconds(10);
+/// The pool may start on a window of more rounds before its last has come.
+constexpr Round kLongWindow = 128;
 
 }  // namespace
 
@@ -98,9 +100,11 @@ void Subscription::pump() {
     return unsent_ ? void() : send_passed();
   }
   if (credit_ <= 0 || !channel_.has_room_for_corrections()) return;
-  if (!decoder_ && !(segment_ready(windowing(), next_, stream_->view.end) &&
-                     parts_.log.reaches(stream_->record.id, read_)))
-    return;
+  if (!decoder_) {
+    const Position& end = stream_->view.end;
+    const bool has_work = segment_ready(windowing(), next_, end) || end.round >= next_.round + kLongWindow;
+    if (!has_work || !parts_.log.reaches(stream_->record.id, read_)) return;
+  }
   try {
     feed();
   } catch (const Error& error) {

@@ -99,27 +99,34 @@ Bytes warm_room_for_edges(const Job& job) {
   return code;
 }
 
-Outcome join_outcomes(const Job& job, std::span<Outcome> boxes, Bytes code) {
+Outcome join_outcomes(std::span<Outcome> parts, Bytes code) {
   Outcome joined;
-  CorrectionBatch whole{.extent = job.extent, .depends_until = job.input_end};
   size_t bytes = 0;
-  for (const Outcome& box : boxes) bytes += box.batches.empty() ? 0 : box.batches.front().edges.size();
+  for (const Outcome& part : parts) bytes += part.batches.empty() ? 0 : part.batches.front().edges.size();
   code.reserve(bytes);
-  Round next = job.extent.first.round;
-  for (Outcome& box : boxes) {
-    if (box.batches.empty()) continue;
-    CorrectionBatch& part = box.batches.front();
-    SG_CHECK(!part.failed && part.extent.first.round == next);
-    if (box.open) joined.open = std::move(box.open);
-    next += part.extent.rounds;
-    code.insert(code.end(), part.edges.view().begin(), part.edges.view().end());
-    whole.defects += part.defects;
-    whole.multi_unit_defects += part.multi_unit_defects;
-    joined.carried_out = std::move(box.carried_out);
+  for (Outcome& part : parts) {
+    if (part.baton.size() != 0) joined.baton = std::move(part.baton);
+    if (part.batches.empty()) continue;
+    const CorrectionBatch& its = part.batches.front();
+    if (joined.batches.empty()) joined.batches.push_back({.extent = {.first = its.extent.first}});
+    CorrectionBatch& all = joined.batches.front();
+    SG_CHECK(!its.failed && its.extent.first.round == all.extent.end().round);
+    if (part.open) joined.open = std::move(part.open);
+    code.insert(code.end(), its.edges.view().begin(), its.edges.view().end());
+    all.extent.rounds += its.extent.rounds;
+    all.defects += its.defects;
+    all.multi_unit_defects += its.multi_unit_defects;
+    joined.carried_out = std::move(part.carried_out);
   }
-  SG_CHECK(next == job.extent.end().round);
-  whole.edges = Blob(std::move(code));
-  joined.batches.push_back(std::move(whole));
+  if (!joined.batches.empty()) joined.batches.front().edges = Blob(std::move(code));
+  return joined;
+}
+
+Outcome whole_outcome(const Job& job, Outcome joined) {
+  CorrectionBatch& whole = joined.batches.at(0);
+  SG_CHECK(whole.extent.first == job.extent.first && whole.extent.rounds == job.extent.rounds);
+  whole.extent = job.extent;
+  whole.depends_until = job.input_end;
   return joined;
 }
 

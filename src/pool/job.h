@@ -35,7 +35,7 @@ bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, Ro
 /// Consecutive whole segments of a stream.
 struct Job {
   Extent extent;
-  /// The rounds of the segments' windows. A box of a grid may get only its own.
+  /// The rounds of the segments' windows. A leg, or a box of a grid, may get only its own.
   std::vector<CodePiece> input;
   /// Where the last window ends, counted over the stream.
   Round input_end = 0;
@@ -62,7 +62,8 @@ struct Outcome {
   /// If set, the first batch's `edges` lack their first round.
   std::optional<Junction> open;
   std::vector<EdgeIndex> carried_out;
-  SG_FIELDS(batches, open, carried_out)
+  Blob baton;  ///< From a leg that isn't its window's last.
+  SG_FIELDS(batches, open, carried_out, baton)
 };
 
 /// The record that stands in for rounds without a correction.
@@ -70,7 +71,10 @@ CorrectionBatch failed_batch(const Extent& extent, Round depends_until);
 
 /// Empty, but with memory for a usual correction, which is fetched while the units work.
 Bytes warm_room_for_edges(const Job& job);
-/// The outcome of a one-segment job, from those of its grid's boxes in order. `code` is empty.
-Outcome join_outcomes(const Job& job, std::span<Outcome> boxes, Bytes code);
+/// Of consecutive boxes or legs of one window. Like each of them, it has no batch if it lies in a buffer.
+/// `code` is empty.
+Outcome join_outcomes(std::span<Outcome> parts, Bytes code);
+/// The outcome of a one-segment job, from that of all its parts.
+Outcome whole_outcome(const Job& job, Outcome joined);
 
 }  // namespace seamgrid::pool

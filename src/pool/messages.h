@@ -10,7 +10,7 @@
 namespace seamgrid::pool {
 
 /// Covers the messages here, in pool/remote and in grid, and the layout of the `Backplane`.
-constexpr uint32_t kPoolVersion = 5;
+constexpr uint32_t kPoolVersion = 6;
 
 /// Names one try at a task. A pool's ids rise from 1.
 using AttemptId = uint64_t;
@@ -25,7 +25,7 @@ struct ModelPlace {
   SG_FIELDS(key, model_bytes, kernel_bytes, offset)
 };
 
-/// One box's part in a job of one segment.
+/// One box's part in a job of one segment, or in a leg of one.
 struct BoxJob {
   Job job;
   GridShape shape;
@@ -34,7 +34,8 @@ struct BoxJob {
   Effort effort = Effort::kBounded;
   BoxIndex box = 0;
   Bytes speeds;  ///< As in `Split`.
-  SG_FIELDS(job, shape, cuts, protocol, effort, box, speeds)
+  Leg leg;
+  SG_FIELDS(job, shape, cuts, protocol, effort, box, speeds, leg)
 
   /// An order for a pool's own units may stand for so many boxes from `box` on, each of which answers.
   uint32_t boxes = 1;
@@ -63,6 +64,7 @@ enum class Mishap : uint8_t {
   kDeclined,  ///< Another machine wouldn't or couldn't run it.
   kKilled,    ///< Its unit ended, by no fault of its own.
   kCrashed,   ///< Its unit broke an invariant or faulted.
+  kRefuted,   ///< It is a leg, and has refuted its baton.
 };
 
 struct Answer {

@@ -92,7 +92,8 @@ void TestStream::expect_shot(const Position& first, Round length, RoundsView def
   }
 }
 
-TestReader::TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options) : stream_(stream) {
+TestReader::TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options, Round rounds)
+    : stream_(stream), rounds_(rounds) {
   options.rule = stream.rule();
   options.on_room = [this] { feed(); };
   while (stream.segments().at(next_segment_).first != options.from) next_segment_++;
@@ -105,8 +106,14 @@ TestReader::TestReader(Decoders& pool, const TestStream& stream, DecodeOptions o
   feed();
 }
 
+void TestReader::let_in(Round rounds) {
+  rounds_ = rounds;
+  feed();
+}
+
 void TestReader::feed() {
-  while (next_batch_ < stream_.batches().size() && decoder_->wants_more()) {
+  while (next_batch_ < stream_.batches().size() &&
+         stream_.batches()[next_batch_].extent.end().round <= rounds_ && decoder_->wants_more()) {
     decoder_->feed(stream_.batches()[next_batch_++]);
   }
 }

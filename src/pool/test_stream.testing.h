@@ -64,9 +64,10 @@ class TestStream {
 /// Feeds a `TestStream` to a pool as a node would, and compares each delivery with the reference.
 class TestReader {
  public:
-  /// `options.from` starts one of the stream's segments.
-  TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options = {});
+  /// `options.from` starts one of the stream's segments. At first it feeds only the batches within `rounds`.
+  TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options = {}, Round rounds = UINT64_MAX);
 
+  void let_in(Round rounds);
   bool done() const { return next_segment_ == stream_.segments().size(); }
   size_t segments_read() const { return next_segment_; }
   uint64_t failed_rounds = 0;
@@ -77,6 +78,7 @@ class TestReader {
   void check(const CorrectionBatch& batch);
 
   const TestStream& stream_;
+  Round rounds_;
   size_t next_batch_ = 0;
   size_t next_segment_ = 0;
   std::unique_ptr<StreamDecoder> decoder_;

@@ -4,63 +4,16 @@
 #include <ranges>
 
 #include "decode/half_pass.h"
+#include "grid/chain/baton.h"
+#include "grid/chain/place.h"
 #include "grid/chain/quiet_tree.h"
+#include "grid/chain/scouted.h"
 #include "grid/chain/slice.h"
 #include "grid/scratch.h"
 
 namespace seamgrid {
 namespace chain {
 namespace {
-
-/// From so many times its least rounds, a slice gains more by pairing in one sweep than a wider halo costs.
-constexpr uint32_t kThickSlice = 32;
-
-/// Where a box lies in its chain. If there are two chains, the two boxes of a slice are *twins*.
-struct Place {
-  Place(const Model& model, const Split& window, BoxIndex box) {
-    chains = window.shape.x == 2 && has_independent_parts(model, window.rule) ? 2 : 1;
-    chain = box % chains;
-    slice = box / chains;
-    halo = least_slice_rounds(model);
-    const uint64_t rounds = window.slab.rounds();
-    slices = std::clamp<uint64_t>(rounds / halo, 1, window.shape.units() / chains);
-    is_thick = rounds / slices >= kThickSlice * halo;
-    halo += is_thick ? Slice::kPairingRounds : 0;
-    // Each slice has its least rounds, and a share of the rest. Twins go at the pace of the slower.
-    uint64_t before = 0;
-    uint64_t through = 0;
-    uint64_t all = 0;
-    for (uint32_t each = 0; each < slices; each++) {
-      all += window.speeds.empty() ? 1 : std::ranges::min(window.speeds.subspan(each * chains, chains));
-      before = each < slice ? all : before;
-      through = each <= slice ? all : through;
-    }
-    const uint64_t least = std::min<uint64_t>(halo, rounds);
-    const auto start = [&](uint32_t of, uint64_t speed) {
-      return static_cast<uint32_t>(std::min(of, slices) * least + (rounds - slices * least) * speed / all);
-    };
-    own = {start(slice, before), start(slice + 1, through)};
-    input = {own.begin - (has_cut(kEarlier) ? halo : 0), own.end + (has_cut(kLater) ? halo : 0)};
-  }
-
-  bool is_empty() const { return slice >= slices; }
-  bool has_cut(Side side) const {
-    return !is_empty() && (side == kEarlier ? slice != 0 : slice + 1 != slices);
-  }
-  BoxIndex box_of(uint32_t other_slice) const { return other_slice * chains + chain; }
-  BoxIndex neighbour(Side side) const { return box_of(side == kEarlier ? slice - 1 : slice + 1); }
-  /// Twins halve their rounds.
-  RoundRange result(uint32_t of_chain) const {
-    return {own.begin + own.size() * of_chain / chains, own.begin + own.size() * (of_chain + 1) / chains};
-  }
-
-  uint32_t chains, chain;
-  uint32_t slices, slice;
-  bool is_thick;  ///< Whether the halo is wide enough for both pairings, which then need no letter.
-  uint32_t halo;
-  RoundRange own;
-  RoundRange input;
-};
 
 /// Starts each message.
 struct Heading {
@@ -112,17 +65,20 @@ struct Memory {
   std::array<Inbox, 2> inboxes;
   Bytes outgoing;
   Bytes from_twin;
+  // In this exchange.
+  Saying to_baton, to_scout, from_scout;
 };
 
 /// One slice's letters, and the order of its steps.
 class ChainPart final : public WindowPart, private HalfPassRunner {
  public:
-  ChainPart(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state)
-      : place_(window.model->model(), window, box),
+  ChainPart(const GridWindow& window, const Place& place, RoundsView defects, kernel::State& state)
+      : place_(place),
         all_passes_(window.model->half_passes(window.rule)),
         passes_(place_.chains == 1 ? all_passes_ : all_passes_.subspan(place_.chain, 1)),
         run_(passes_),
-        tree_(place_.slice, place_.slices) {
+        tree_(place_.slice, place_.slices, place_.has_scout),
+        baton_bytes_(place_.takes_baton() ? window.leg.baton : Blob()) {
     if (place_.is_empty()) {
       progress_ = Progress::kFinished;
       return;
@@ -169,9 +125,11 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   bool finished() const override { return progress_ == Progress::kFinished || failed(); }
   bool failed() const override { return progress_ == Progress::kStuck; }
+  bool refutes_baton() const override { return refutes_baton_; }
+  Bytes take_baton() override { return std::move(next_baton_); }
   RoundRange result_rounds() const override { return place_.result(place_.chain); }
   GridCounts counts() const override { return counts_; }
-  bool cuts_edges() const override { return place_.slices > 1; }
+  bool cuts_edges() const override { return place_.slices > (place_.has_scout ? 2 : 1); }
   void append(Round begin, Round end, RoundLists& edges) override { slice_.append_edges(begin, end, edges); }
 
  private:
@@ -190,7 +148,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       if (!place_.has_cut(side)) continue;
       const uint32_t first = side == kEarlier ? cut_round(side) + 1 : cut_round(side) - Slice::kPairingRounds;
       slice_.write_leftovers(side, first, first + Slice::kPairingRounds, start_message(now_.kind));
-      send_letter(place_.neighbour(side));
+      send_across(side);
     }
   }
 
@@ -221,9 +179,11 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     }
     if (now_.kind == Heading::kEdges) {
       const auto hear = [&](Side side, MessageReader edges) { slice_.hear_edges(side, part_, edges); };
-      return hear_both(hear) ? Progress::kFinished : Progress::kWaiting;
+      if (!hear_both(hear)) return Progress::kWaiting;
+      return end_exchange() ? Progress::kFinished : Progress::kStuck;
     }
     if (!exchange()) return Progress::kWaiting;
+    if (!end_exchange()) return Progress::kStuck;
     if (now_.kind == Heading::kStride) {
       slice_.end_stride();
       start_stride();
@@ -237,7 +197,9 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   /// A quiet slice goes on taking strides, since its neighbours can't know that it has no news.
   void start_stride() {
-    if (slice_.is_quiet()) tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
+    const bool awaits_baton =
+        baton_.has_turns(now_.turn() + 1, Heading{.pass = now_.pass, .kind = Heading::kPeeling}.turn());
+    if (slice_.is_quiet() && !awaits_baton) tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
     slice_.grow();
     start_exchange(Heading::kStride);
     write_letters();
@@ -266,6 +228,18 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     now_.stride++;
     if (kind != Heading::kStride) now_.stride = 0;
     for (const Side side : kSides) awaited_[side] = place_.has_cut(side) ? now_.turn() : kNoTurn;
+    if (!place_.takes_baton() && !place_.hands_baton()) return;
+    using enum Saying::Topic;
+    for (Saying* const saying : {&memory_->to_baton, &memory_->to_scout, &memory_->from_scout})
+      saying->start(kind == Heading::kStride ? kClusters : kind == Heading::kPeeling ? kTrees : kEdges);
+    if (place_.takes_baton()) memory_->inboxes[kEarlier].add(now_, baton_.at(now_.turn()).letter, now_);
+  }
+
+  /// False if it refutes the baton, whose later letters would then make no sense here.
+  bool end_exchange() {
+    if (place_.hands_baton()) Baton::add(next_baton_, now_.turn(), memory_->to_scout, memory_->from_scout);
+    refutes_baton_ = place_.takes_baton() && memory_->to_baton.digest() != baton_.at(now_.turn()).digest;
+    return !refutes_baton_;
   }
 
   bool has_heard_all() const { return (awaited_[kEarlier] | awaited_[kLater]) == kNoTurn; }
@@ -298,7 +272,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   void send_news(Side to) {
     if (memory_->outgoing.size() != sizeof(Heading)) last_news_[to] = now_.stride;
-    send_letter(place_.neighbour(to));
+    send_across(to);
   }
 
   std::optional<ByteView> take_letter(Side side) {
@@ -307,6 +281,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     if (letter == nullptr) return std::nullopt;
     awaited_[side] = letter->heading.has_sequel != 0 ? awaited_[side] + 1 : kNoTurn;
     counts_.exchanges = std::max(counts_.exchanges, letter->heading.hops);
+    if (side == kLater && place_.hands_baton()) memory_->from_scout.add(letter->body);
     return letter->body;
   }
 
@@ -322,7 +297,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       const RoundRange rounds = side == kEarlier ? RoundRange{begin, begin + place_.halo}
                                                  : RoundRange{end - (is_last ? 1 : place_.halo), end};
       slice_.write_edges(side, rounds.begin, rounds.end, start_message(Heading::kEdges));
-      send_letter(place_.neighbour(side));
+      send_across(side);
     }
   }
 
@@ -348,6 +323,13 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     put(memory_->outgoing,
         Heading{now_.pass, is_sequel, has_sequel, kind, now_.stride, counts_.exchanges + 1});
     return memory_->outgoing;
+  }
+
+  void send_across(Side side) {
+    const ByteView body = ByteView(memory_->outgoing).subspan(sizeof(Heading));
+    if (side == kEarlier && place_.takes_baton()) return memory_->to_baton.add(body);
+    if (side == kLater && place_.hands_baton()) memory_->to_scout.add(body);
+    send_letter(place_.neighbour(side));
   }
 
   void send_letter(BoxIndex to) {
@@ -383,6 +365,11 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   std::array<uint64_t, 2> awaited_{};  ///< The turn of the next letter that it needs from each side.
   std::array<bool, 2> owes_sequel_{};
 
+  const Blob baton_bytes_;
+  const Baton baton_{baton_bytes_.view()};
+  bool refutes_baton_ = false;
+  Bytes next_baton_;
+
   bool has_told_twin_ = false;
   std::optional<Heading::Kind> twin_;  ///< The kind of its letter, once that has come.
 };
@@ -394,18 +381,32 @@ uint32_t least_slice_rounds(const Model& model) {
   return chain::Slice::kPairingRounds + std::max(model.backer_reach(), 1U);
 }
 
+uint32_t least_leg_rounds(const Model& model) {
+  return least_slice_rounds(model) + chain::Slice::kPairingRounds;
+}
+
 bool has_independent_parts(const Model& model, Rule rule) {
   constexpr PartSet kBoth = bit_of(Part::kFirst) | bit_of(Part::kSecond);
   return rule == Rule::kPlain && (model.parts().present & kBoth) == kBoth;
 }
 
 RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex box) {
-  return chain::Place(model, split, box).input;
+  const chain::Place place(model, split, box);
+  return {place.input.begin,
+          place.hands_baton() ? static_cast<uint32_t>(split.slab.rounds()) : place.input.end};
 }
 
 std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects,
                                         kernel::State& state) {
-  return std::make_unique<chain::ChainPart>(window, box, defects, state);
+  using namespace chain;
+  const Place place(window.model->model(), window, box);
+  auto part = std::make_unique<ChainPart>(window, place, defects.slice(0, place.input.size()), state);
+  if (!place.hands_baton()) return part;
+  const Place ahead(window.model->model(), window, Place::kScout);
+  const std::shared_ptr<kernel::State> its_state = borrow_scratch<kernel::State>();
+  const RoundsView its_defects = defects.slice(ahead.input.begin - place.input.begin, ahead.input.size());
+  return std::make_unique<ScoutedPart>(
+      box, std::move(part), std::make_unique<ChainPart>(window, ahead, its_defects, *its_state), its_state);
 }
 
 }  // namespace seamgrid

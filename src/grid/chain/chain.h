@@ -9,6 +9,8 @@ namespace seamgrid {
 
 /// A chain's slices have at least this many rounds. A window that is too short leaves the last boxes empty.
 uint32_t least_slice_rounds(const Model& model);
+/// The same for legs and their scouts. A leg reads as many rounds before its own.
+uint32_t least_leg_rounds(const Model& model);
 
 /// Whether the rule has two half-passes that don't guide each other. In 2x1xT each then has a chain of its
 /// own. Otherwise that shape is one chain of 2T slices.

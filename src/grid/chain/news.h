@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "decode/kernel/buffer.h"
+#include "grid/message.h"
 
 namespace seamgrid::chain {
 
@@ -33,6 +34,21 @@ struct Link {
   uint32_t b;
   uint32_t defects;
 };
+
+/// A vertex that woke on a cut, in a letter.
+struct Woken {
+  Name name;
+  uint32_t claimant;  ///< The writer's number for the cluster that claimed it, or 0 if it woke with its mate.
+  Name claimant_name;
+};
+
+/// Appends nothing if there is none.
+inline void put_news(Bytes& letter, std::span<const Woken> woken, std::span<const Link> links) {
+  if (woken.empty() && links.empty()) return;
+  put(letter, static_cast<uint32_t>(woken.size()));
+  put_all(letter, woken);
+  put_all(letter, links);
+}
 
 /// What the neighbours know of a cluster, by side.
 struct Border {

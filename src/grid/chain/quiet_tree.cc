@@ -7,7 +7,8 @@
 
 namespace seamgrid::chain {
 
-QuietTree::QuietTree(uint32_t slice, uint32_t slices) : slice_(slice) {
+QuietTree::QuietTree(uint32_t slice, uint32_t slices, bool has_scout) : slice_(slice) {
+  slices -= has_scout ? 1 : 0;
   // A slice's parent is its number without the lowest digit that isn't 0.
   uint32_t digit = 1;
   for (; digit < slices && slice % (digit * kTreeFanOut) == 0; digit *= kTreeFanOut) {
@@ -15,7 +16,8 @@ QuietTree::QuietTree(uint32_t slice, uint32_t slices) : slice_(slice) {
          child += digit)
       children_.push_back(child);
   }
-  parent_ = slice - slice % (digit * kTreeFanOut);
+  parent_ = slice == slices ? slice - 1 : slice - slice % (digit * kTreeFanOut);
+  if (has_scout && slice + 1 == slices) children_.push_back(slices);
 }
 
 void QuietTree::start_half_pass() {

@@ -23,7 +23,8 @@ struct QuietReport {
 /// with news, growth is over, even though the reports were made at different times.
 class QuietTree {
  public:
-  QuietTree(uint32_t slice, uint32_t slices);
+  /// If the last slice is a scout, its parent is the one before.
+  QuietTree(uint32_t slice, uint32_t slices, bool has_scout = false);
 
   /// Not for slice 0, which is the root.
   uint32_t parent() const { return parent_; }

@@ -21,14 +21,6 @@ void move_to_front(size_t begin, size_t size, std::initializer_list<const kernel
     std::memmove(column->data(), &(*column)[begin], size * sizeof(uint32_t));
 }
 
-template <class Woken>
-void put_news(Bytes& letter, std::span<const Woken> woken, std::span<const Link> links) {
-  if (woken.empty() && links.empty()) return;
-  put(letter, static_cast<uint32_t>(woken.size()));
-  put_all(letter, woken);
-  put_all(letter, links);
-}
-
 }  // namespace
 
 uint32_t Slice::round_start(uint32_t round) const {
@@ -206,13 +198,9 @@ void Slice::grow() {
   merge_own();
 }
 
-void Slice::write(Side to, Bytes& letter) const {
-  put_news(letter, std::span(woken_[to]), news_.links[to].all());
-}
+void Slice::write(Side to, Bytes& letter) const { put_news(letter, woken_[to], news_.links[to].all()); }
 
-void Slice::write_sequel(Side to, Bytes& letter) {
-  put_news(letter, std::span<const Woken>(), relays_[to].finish());
-}
+void Slice::write_sequel(Side to, Bytes& letter) { put_news(letter, {}, relays_[to].finish()); }
 
 void Slice::start_exchange() {
   late_.size = 0;

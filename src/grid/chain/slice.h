@@ -85,13 +85,6 @@ class Slice {
     bool is_claimed = false;    ///< By either slice.
   };
   static constexpr uint32_t kNoClaim = UINT32_MAX;
-  /// A `Waking` on a cut, in a letter.
-  struct Woken {
-    Name name;
-    uint32_t
-        claimant;  ///< The writer's number for the cluster that claimed it, or 0 if it woke with its mate.
-    Name claimant_name;
-  };
   /// A new fill, with the roots that its ends had when the stride began.
   struct Merge {
     uint32_t fill;

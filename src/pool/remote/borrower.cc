@@ -75,7 +75,7 @@ void Borrower::on_message(Answer answer) {
   if (sent.mapped().priority != Priority::kBulk && silence > 2 * sent.mapped().cost + policy::kLongestBox)
     slow_until_ = loop_.now() + policy::kRestAfterSilence;
   if (answer.outcome) last_outcome_ = loop_.now();
-  if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
+  if (!answer.outcome && answer.mishap != Mishap::kGaveUp && answer.mishap != Mishap::kRefuted) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
     rests_until_ = loop_.now() + policy::kRestAfterDecline;
   }

@@ -65,6 +65,28 @@ constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 /// For this long after a window with a clock, background windows past `kLongestBox` get no grid.
 constexpr Duration kClockMemory = std::chrono::seconds(10);
 
+// Legs. journal/legs.md.
+
+/// A leg must save its window's end this much work, since it takes a tenth more CPU time, and its scout's.
+constexpr Duration kLeastLeg = microseconds(2500);
+/// Until the window's end is near, a leg is a narrow grid of such boxes, or so many times as long as its
+/// scout.
+constexpr Duration kLegBox = milliseconds(6);
+constexpr double kScoutsPerLeg = 2;
+static_assert(kLeastLeg < kLegBox && kLegBox < kLongBox);
+/// The last but one starts its time and this long before the window's last round is expected.
+constexpr Duration kLegMargin = milliseconds(15);
+/// In rounds. Clusters last longer on larger and noisier devices, so the first guess goes by a round's
+/// defects.
+constexpr uint32_t kShortestScout = 24;
+constexpr double kFirstScoutPerDefect = 0.25;
+constexpr double kLongestScout = 1. / 3;  ///< Of a window.
+/// When a baton is refuted, and when it holds. So about one in twenty is refuted.
+constexpr double kScoutGrows = 1.35;
+constexpr double kScoutShrinks = 0.985;
+/// Clusters span thinner slices too often.
+constexpr uint32_t kLeastBoxRounds = 30;
+
 // Waking.
 
 /// Waiting this long for a unit that is awake is better than waking another, which costs both sides 27 µs.

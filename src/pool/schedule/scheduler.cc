@@ -23,6 +23,15 @@ bool may_be_prompt(const Task& task) {
   return !task.options().background && !task.has_overrun && task.attempts < kMostPromptAttempts;
 }
 
+/// The planner thinks of whole windows, and a leg is one short chain.
+GridShape fit_to_leg(const GridShape& shape, const Task& task) {
+  if (task.leg.is_whole()) return shape;
+  const Job& job = std::get<Job>(task.work);
+  return {
+      1, 1,
+      std::clamp<uint32_t>((job.input_end - job.input.front().first) / kLeastBoxRounds, 1, shape.units())};
+}
+
 /// Of a window that goes to a lender whole.
 Priority priority_abroad(const Task& task) {
   return task.options().background ? Priority::kBulk : Priority::kPrompt;
@@ -91,12 +100,15 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (is_for_the_planner(*task)) {
     const Planner& planner = task->source->model->planner();
     const PoolLoad pool = load_for(*task, now);
-    // A retry follows a stall, so it needs as few units as will do.
-    shape = task->attempts == 0 ? planner.plan(options.rule, task->cost, pool)
-                                : planner.narrowest(options.rule, task->cost, pool);
+    // A retry follows a stall, and nobody waits for an early leg, so they need as few units as will do.
+    shape = fit_to_leg(task->attempts == 0 && !task->leg.has_scout()
+                           ? planner.plan(options.rule, task->cost, pool)
+                           : planner.narrowest(options.rule, task->cost, pool),
+                       *task);
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
-  const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
+  const bool has_queued = task->attempts != 0 || task->is_last_leg();
+  const Priority priority = has_queued && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
   start(task, shape, {{&local_, 0, shape.units()}}, priority, now);
 }
 
@@ -126,7 +138,9 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
         local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
         task.source->recent_work.units(now) > kLeastLoadToBorrow * units &&
         bulk_.waiting_streams(task.options().owner) <= lenders_.size();
-    if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
+    if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work) ||
+        !task.leg.is_whole())
+      return nullptr;
   }
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
   for (Units* const lender : lenders_) {
@@ -174,7 +188,7 @@ GridShape Scheduler::shape_in_turn(const Task& task, Time now) const {
   const Planner& planner = task.source->model->planner();
   if (!planner.outgrows_cache() || !may_be_prompt(task) || !is_for_the_planner(task)) return {};
   const PoolLoad pool = load_for(task, now);
-  const GridShape shape = planner.narrowest(task.options().rule, task.cost, pool);
+  const GridShape shape = fit_to_leg(planner.narrowest(task.options().rule, task.cost, pool), task);
   return pool.starved > kMostStarved || task.cost > kLongestBox * shape.units() ? GridShape{} : shape;
 }
 
@@ -272,7 +286,8 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
                                       .result = {.units = boxes}};
   // A giant stalls on fresh memory, as its second attempt would too.
   const PoolModel& model = *task->source->model;
-  if (task->attempts == 0 && !is_slow && model.model().suits_kernel() && !model.planner().outgrows_cache())
+  const bool is_worth_two = task->leg.is_whole() ? !model.planner().outgrows_cache() : task->is_last_leg();
+  if (task->attempts == 0 && !is_slow && model.model().suits_kernel() && is_worth_two)
     attempt.longest_step = kStall + task->cost / boxes / 2;
   if (boxes > 1) {
     attempt.outcomes.resize(boxes);
@@ -329,7 +344,9 @@ void Scheduler::answered(Answer answer, Time now) {
   in_the_way_.erase(id);
   if (!ended.outcomes.empty()) {
     task->source->short_since.reset();
-    ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes, std::move(ended.code));
+    Outcome joined = join_outcomes(ended.outcomes, std::move(ended.code));
+    ended.result.outcome = task->leg.is_whole() ? whole_outcome(std::get<Job>(task->work), std::move(joined))
+                                                : std::move(joined);
     task->source->box_speeds.add(ended.round_times);
   }
   finish(*task, std::move(ended.result), now);
@@ -338,6 +355,9 @@ void Scheduler::answered(Answer answer, Time now) {
 void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   const TaskPtr task = attempts_.at(id).task;
   abandon(id, now);
+  // The whole window decides what fails.
+  if (!task->leg.is_whole() && mishap != Mishap::kDeclined && mishap != Mishap::kKilled)
+    return finish(*task, {.refutes_baton = mishap == Mishap::kRefuted}, now);
   if (mishap == Mishap::kDeclined) {
     task->unstarted++;
     note_shortage(*task, now);

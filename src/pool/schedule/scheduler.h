@@ -38,6 +38,7 @@ class Scheduler {
   AttemptId new_attempt_id() { return ++last_attempt_; }
   /// Those of other machines included.
   uint32_t units() const;
+  uint32_t local_units() const { return local_.count(); }
   /// The share of the local units' time that prompt work has lately taken.
   double load(Time now) const { return recent_work_.units(now) / local_.count(); }
   /// The prompt work that waits for each local unit.

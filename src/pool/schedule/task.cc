@@ -4,7 +4,7 @@ namespace seamgrid::pool {
 
 bool Task::is_one_window() const {
   const Job* job = std::get_if<Job>(&work);
-  return job != nullptr && job->is_one_segment(source->model->model().windowing());
+  return job != nullptr && (!leg.is_whole() || job->is_one_segment(source->model->model().windowing()));
 }
 
 std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex begin,
@@ -19,15 +19,17 @@ std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridSh
       .expected_ns = static_cast<uint64_t>(std::chrono::nanoseconds(task.cost).count()) / shape.units(),
       .owner = options.owner,
       .is_background = options.background};
-  if (shape.units() == 1) {
+  if (shape.units() == 1 && task.leg.is_whole()) {
     std::visit([&](const auto& work) { orders[0].work = work; }, task.work);
     return orders;
   }
   const Job& job = std::get<Job>(task.work);
   const bool is_whole = end - begin == shape.units();
   // A chain's hundreds of exchanges would each take a trip over the network.
-  const GridProtocol protocol = options.protocol.value_or(is_whole ? default_protocol(shape, options.cuts)
-                                                                   : GridProtocol::kSettleAlone);
+  const GridProtocol protocol =
+      !task.leg.is_whole() ? GridProtocol::kChain
+                           : options.protocol.value_or(is_whole ? default_protocol(shape, options.cuts)
+                                                                : GridProtocol::kSettleAlone);
   const bool is_shared = is_whole && is_at_home;
   orders[0].work = BoxJob{.job = is_shared ? job : Job{},
                           .shape = shape,
@@ -35,6 +37,7 @@ std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridSh
                           .protocol = protocol,
                           .effort = options.effort,
                           .speeds = task.source->box_speeds.of(shape.units()),
+                          .leg = task.leg,
                           .boxes = is_shared ? shape.units() : 1};
   if (is_shared) return orders;
 
@@ -45,7 +48,7 @@ std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridSh
   for (BoxIndex box = begin; box < end; box++) {
     auto& its = std::get<BoxJob>(orders[box - begin].work);
     const RoundRange rounds =
-        input_rounds(model.model(), {shape, protocol, window, options.rule, its.speeds}, box);
+        input_rounds(model.model(), {shape, protocol, window, options.rule, its.speeds, task.leg}, box);
     const bool has_junction = rounds.contains(segment.begin - window.begin);
     its.box = box;
     its.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end), job.input_end,

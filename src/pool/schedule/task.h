@@ -26,12 +26,13 @@ struct TaskSource {
 };
 
 struct TaskResult {
-  /// Unset if the task kept crashing units.
+  /// Unset if the task kept crashing units, or is a leg that failed.
   std::optional<Outcome> outcome;
   Duration cpu{};
   uint32_t units = 1;
   GridCounts counts;
   Duration cold{};  ///< The part of `cpu` that went on fresh memory.
+  bool refutes_baton = false;
 };
 
 using Work = std::variant<Job, Junction>;
@@ -43,6 +44,7 @@ struct Task {
   Duration cost{};  ///< Expected, on one unit.
   /// Null once the task has its result or is cancelled.
   std::function<void(TaskResult)> on_result;
+  Leg leg;  ///< Of a job.
 
   // The rest is the scheduler's.
 
@@ -60,6 +62,7 @@ struct Task {
   const DecodeOptions& options() const { return source->options; }
   /// Whether it is a job that a grid can take.
   bool is_one_window() const;
+  bool is_last_leg() const { return !leg.is_whole() && !leg.has_scout(); }
 };
 
 using TaskPtr = std::shared_ptr<Task>;

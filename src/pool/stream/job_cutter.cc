@@ -53,11 +53,31 @@ std::optional<Job> JobCutter::next(Round rounds) {
 
   const Position end = extent.at(extent.rounds);
   extent.sealed = latest_.sealed && end.round == available && end.round_in_shot != 0;
-  job.input = slice_pieces(input_, window_start(windowing_, next_), job.input_end);
-  if (next_.round_in_shot == 0 || next_.round < from_.round) job.carried_in.emplace();
+  add_input(job);
   next_ = extent.end();
   drop_input_before(window_start(windowing_, next_));
   return job;
+}
+
+std::optional<JobCutter::Awaited> JobCutter::awaited() const {
+  const Round available = latest_.first.round + latest_.rounds;
+  if (available <= next_.round) return std::nullopt;
+  return Awaited{segment_at(windowing_, latest_.shot_length, next_.round_in_shot),
+                 available - window_start(windowing_, next_)};
+}
+
+Job JobCutter::preview(Round rounds) const {
+  const Segment whole = awaited().value().segment;
+  const Round end = std::clamp(whole.window.begin + rounds, whole.begin, whole.end);
+  Job job{.extent = {next_, static_cast<uint32_t>(end - whole.begin), latest_.shot_length},
+          .input_end = window_start(windowing_, next_) + rounds};
+  add_input(job);
+  return job;
+}
+
+void JobCutter::add_input(Job& job) const {
+  job.input = slice_pieces(input_, window_start(windowing_, next_), job.input_end);
+  if (next_.round_in_shot == 0 || next_.round < from_.round) job.carried_in.emplace();
 }
 
 void JobCutter::drop_input_before(Round round) {

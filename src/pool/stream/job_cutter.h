@@ -15,7 +15,19 @@ class JobCutter {
   /// The next complete segments: as many as fit in `rounds`, and at least one.
   std::optional<Job> next(Round rounds);
 
+  /// The segment that `next` waits for.
+  struct Awaited {
+    Segment segment;
+    Round present = 0;  ///< Of its window's rounds.
+  };
+  /// Nothing if none of its own rounds has come.
+  std::optional<Awaited> awaited() const;
+  /// Its job, as if its window ended after so many rounds.
+  Job preview(Round rounds) const;
+
  private:
+  /// Sets what follows from the job's extent and `input_end`.
+  void add_input(Job& job) const;
   void drop_input_before(Round round);
 
   Windowing windowing_;

@@ -27,9 +27,17 @@ OrderedStream::OrderedStream(const Loop& loop, Scheduler& scheduler, std::functi
       source_(std::make_shared<const TaskSource>(std::move(source))),
       deliver_(std::make_shared<Pool::Deliver>(std::move(deliver))),
       cutter_(source_->model->model().windowing(), source_->options.from),
-      seconds_per_weight_(to_seconds(defect_cost(source_->model->model(), source_->options.rule))) {}
+      seconds_per_weight_(to_seconds(defect_cost(source_->model->model(), source_->options.rule))) {
+  const DecodeOptions& options = source_->options;
+  const Model& model = source_->model->model();
+  const WindowSize& window = source_->model->planner().window();
+  if (!options.background && !options.grid && suits_grids(options.rule) && model.suits_kernel() &&
+      window.cost(options.rule) > kLeastLeg / 2)
+    pacer_.emplace(model, window);
+}
 
 OrderedStream::~OrderedStream() {
+  if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
   for (const Entry& each : entries_) {
     if (each.task) scheduler_.cancel(*each.task, loop_.now());
   }
@@ -50,7 +58,8 @@ bool OrderedStream::awaits_first_result() const {
 
 void OrderedStream::feed(const RoundBatch& batch) {
   uncut_.push_back(batch);
-  if (submit_jobs()) dispatch_();
+  const bool has_jobs = submit_jobs();
+  if (submit_early_leg() || has_jobs) dispatch_();
 }
 
 std::optional<Job> OrderedStream::next_job() {
@@ -62,6 +71,7 @@ std::optional<Job> OrderedStream::next_job() {
     job_rounds_ = 1;  // A grid takes one segment at a time.
     if (batch.extent.rounds == 0 || (forced && forced->units() > 1)) continue;
     const double batch_seconds = weight_of(batch.defects.size(), batch.extent.rounds) * seconds_per_weight_;
+    if (pacer_) pacer_->on_rounds(batch.extent.rounds, from_seconds(batch_seconds), loop_.now());
     job_rounds_ +=
         std::min<double>(batch.extent.rounds * to_seconds(kJobTarget) / batch_seconds, kMaxBatchRounds);
   }
@@ -82,15 +92,89 @@ Duration OrderedStream::cost_of(const Job& job, double weight) const {
 bool OrderedStream::submit_jobs() {
   const size_t before = entries_.size();
   for (std::optional<Job> job; !awaits_first_result() && (job = next_job());) {
-    if (!job->carried_in && entries_.empty()) job->carried_in = last_carried_;
-    if (!job->carried_in && entries_.back().outcome) job->carried_in = entries_.back().outcome->carried_out;
+    if (!job->carried_in) job->carried_in = carried_on();
     const double weight = weight_of(job->input_bytes(), job->extent.rounds);
     const Duration cost = cost_of(*job, weight);
     entries_.push_back({job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
     undelivered_ += cost;
-    submit(first_number_ + entries_.size() - 1, std::move(*job), cost);
+    if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
+    const Windowing& windowing = source_->model->model().windowing();
+    if (!coming_.legs.empty() && job->is_one_segment(windowing)) {
+      coming_.legs.fit(job->segment(windowing, 0));
+      entries_.back().legs = std::move(coming_.legs);
+    }
+    coming_ = {};
+    if (pacer_) pacer_->on_window(loop_.now());
+    submit_rest(first_number_ + entries_.size() - 1, std::move(*job));
   }
   return entries_.size() != before;
+}
+
+std::optional<std::vector<EdgeIndex>> OrderedStream::carried_on() const {
+  if (entries_.empty()) return last_carried_;
+  if (!entries_.back().outcome) return std::nullopt;
+  return entries_.back().outcome->carried_out;
+}
+
+bool OrderedStream::submit_early_leg() {
+  if (!pacer_ || coming_.task || coming_.has_failed || (!entries_.empty() && !entries_.back().outcome))
+    return false;
+  const std::optional<JobCutter::Awaited> awaited = cutter_.awaited();
+  if (!awaited) return false;
+  coming_.legs.fit(awaited->segment);
+  const std::optional<LegPacer::Next> next =
+      pacer_->next(coming_.legs, awaited->present, awaited->segment.window.rounds(), scheduler_.local_units(),
+                   loop_.now());
+  if (!next) return false;
+  Job job = cutter_.preview(next->scout_end);
+  if (!job.carried_in) job.carried_in = carried_on();
+  submit(coming_.task,
+         leg_task(coming_.legs, std::move(job), next->end, [this, end = next->end](TaskResult result) {
+           coming_.task = nullptr;
+           coming_.has_failed = !result.outcome && !result.refutes_baton;
+           if (result.outcome) coming_.legs.add(end, std::move(*result.outcome));
+           submit_early_leg();
+         }));
+  return true;
+}
+
+void OrderedStream::submit_rest(uint64_t number, Job job) {
+  Entry& its = entry(number);
+  if (its.legs.empty()) return submit(number, std::move(job), its.cost);
+  submit(its.task, leg_task(its.legs, job, 0,
+                            [this, number, whole = std::make_shared<const Job>(job)](TaskResult result) {
+                              entry(number).task = nullptr;
+                              if (!result.outcome) return submit_rest(number, *whole);
+                              result.outcome = entry(number).legs.finish(*whole, std::move(*result.outcome));
+                              on_job(number, std::move(result));
+                              deliver_ready();
+                            }));
+}
+
+Task OrderedStream::leg_task(Legs& legs, Job job, uint32_t end, std::function<void(TaskResult)> done) {
+  Leg leg = legs.next(source_->model->model(), job, end);
+  const double weight = weight_of(job.input_bytes(), job.input_end - job.input.front().first);
+  const Duration cost = from_seconds(weight * seconds_per_weight_);
+  const auto on_result = [=, this, &legs, done = std::move(done)](TaskResult result) {
+    if (!legs.empty()) pacer_->on_baton(!result.refutes_baton);
+    if (result.outcome) {
+      learn_cost(weight, cost, result,
+                 result.units > 1 ? source_->model->planner().relative_work(result.units) : 1);
+    } else if (result.refutes_baton) {
+      legs.drop_last();
+    } else {
+      legs = {};
+    }
+    done(std::move(result));
+  };
+  return {.work = std::move(job), .cost = cost, .on_result = on_result, .leg = std::move(leg)};
+}
+
+void OrderedStream::submit(TaskPtr& place, Task task) {
+  task.source = source_;
+  task.needs_one_unit = !suits_grids(source_->options.rule);
+  place = std::make_shared<Task>(std::move(task));
+  scheduler_.submit(place, loop_.now());
 }
 
 void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
@@ -98,33 +182,39 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
     Entry& done = entry(number);
     done.task = nullptr;
     done.crashes_units = !result.outcome;
-    if (result.outcome)
-      done.outcome ? on_junction(number, std::move(result)) : on_job(number, std::move(result));
+    if (result.outcome && done.outcome) {
+      on_junction(number, std::move(result));
+    } else if (result.outcome) {
+      // A window that ran whole mustn't make the next look too long for a grid.
+      const DecodeOptions& options = source_->options;
+      const bool may_be_cut = result.units > 1 || (!options.background && !options.grid &&
+                                                   suits_grids(options.rule) && scheduler_.units() > 1);
+      learn_cost(done.weight, done.cost, result,
+                 may_be_cut ? source_->model->planner().relative_work(result.units) : 1);
+      on_job(number, std::move(result));
+    }
     deliver_ready();
   };
-  entry(number).task = std::make_shared<Task>(
-      Task{.source = source_, .work = std::move(work), .cost = cost, .on_result = on_result});
-  entry(number).task->needs_one_unit = !suits_grids(source_->options.rule);
-  scheduler_.submit(entry(number).task, loop_.now());
+  submit(entry(number).task, {.work = std::move(work), .cost = cost, .on_result = on_result});
+}
+
+void OrderedStream::learn_cost(double weight, Duration expected, const TaskResult& result,
+                               double relative_work) {
+  results_ = std::min(results_ + 1, kResultsRemembered - 1);
+  // A unit's first large window says little of the next, and would send them to more units that are cold.
+  const Duration warm = std::max(result.cpu - result.cold, std::min(result.cpu, expected));
+  const double seconds = to_seconds(warm) / relative_work;
+  seconds_per_weight_ += (std::max(seconds / weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
 }
 
 void OrderedStream::on_job(uint64_t number, TaskResult result) {
   Entry& done = entry(number);
-  results_ = std::min(results_ + 1, kResultsRemembered - 1);
-  // A unit's first large window says little of the next, and would send them to more units that are cold.
-  const Duration warm = std::max(result.cpu - result.cold, std::min(result.cpu, done.cost));
-  // Nor may a window that ran whole make the next look too long for a grid.
-  const DecodeOptions& options = source_->options;
-  const bool may_be_cut = result.units > 1 || (!options.background && !options.grid &&
-                                               suits_grids(options.rule) && scheduler_.units() > 1);
-  const double seconds =
-      to_seconds(warm) / (may_be_cut ? source_->model->planner().relative_work(result.units) : 1);
-  seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
   if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
   done.outcome = std::move(result.outcome);
   close_junction_if_ready(number);
   if (number + 1 < first_number_ + entries_.size()) carry_into(number + 1, done.outcome->carried_out);
   if (results_ == 1) submit_jobs();
+  submit_early_leg();
 }
 
 void OrderedStream::carry_into(uint64_t number, const std::vector<EdgeIndex>& edges) {

@@ -4,6 +4,7 @@
 
 #include "pool/schedule/scheduler.h"
 #include "pool/stream/job_cutter.h"
+#include "pool/stream/legs.h"
 
 namespace seamgrid::pool {
 
@@ -30,6 +31,13 @@ class OrderedStream final : public StreamDecoder {
     std::optional<std::vector<EdgeIndex>> carried_in;
     std::optional<Outcome> outcome;
     bool crashes_units = false;  ///< It will never be delivered, and `on_crash` has yet to be called.
+    Legs legs;
+  };
+  /// The window whose rounds are coming.
+  struct Coming {
+    Legs legs;
+    TaskPtr task;  ///< The leg under way.
+    bool has_failed = false;
   };
 
   bool awaits_first_result() const;
@@ -38,6 +46,18 @@ class OrderedStream final : public StreamDecoder {
   /// Returns whether there were any.
   bool submit_jobs();
   void submit(uint64_t number, Work work, Duration cost);
+  /// `place` holds the task.
+  void submit(TaskPtr& place, Task task);
+  /// What the entry's legs leave of its job.
+  void submit_rest(uint64_t number, Job job);
+  /// Returns whether it was time for one.
+  bool submit_early_leg();
+  /// `job` has the window's rounds so far. A refuted leg is dropped before `done` is called, and a failure
+  /// drops all.
+  Task leg_task(Legs& legs, Job job, uint32_t end, std::function<void(TaskResult)> done);
+  /// What the last job carries into the next, if that is known.
+  std::optional<std::vector<EdgeIndex>> carried_on() const;
+  void learn_cost(double weight, Duration expected, const TaskResult& result, double relative_work);
   void on_job(uint64_t number, TaskResult result);
   void on_junction(uint64_t number, TaskResult result);
   void carry_into(uint64_t number, const std::vector<EdgeIndex>& edges);
@@ -56,6 +76,9 @@ class OrderedStream final : public StreamDecoder {
   std::deque<RoundBatch> uncut_;
   JobCutter cutter_;
   Round job_rounds_ = 1;  ///< For the batch that `cutter_` is on.
+
+  std::optional<LegPacer> pacer_;  ///< Unset if the stream's windows go whole.
+  Coming coming_;
 
   std::deque<Entry> entries_;
   uint64_t first_number_ = 0;            ///< Of `entries_.front()`, counting jobs from 0.

@@ -32,9 +32,12 @@ std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector)
   }
   if (started) round_time_ = (Clock::now() - *started) / std::max(input_rounds_.size(), 1U);
   if (ready_ || !part_->finished()) return std::nullopt;
-  if (part_->failed()) return Answer{.attempt = order_.attempt};
+  if (part_->failed())
+    return Answer{.attempt = order_.attempt,
+                  .mishap = part_->refutes_baton() ? Mishap::kRefuted : Mishap::kGaveUp};
   Answer answer{.attempt = order_.attempt, .counts = part_->counts()};
   answer.outcome = finish(corrector);
+  if (answer.outcome && box_job().leg.has_scout()) answer.outcome->baton = Blob(part_->take_baton());
   answer.round_ns = std::chrono::nanoseconds(round_time_).count();
   return answer;
 }
@@ -46,8 +49,10 @@ bool BoxRun::start(MappedModels& cache, Corrector& corrector) {
   const Slab& window = segment_.window;
   if (!fits_grid(*model_, window)) return false;
   if (box.protocol != GridProtocol::kChain) layout_ = cache.layout(order_.model, box.shape, box.cuts);
-  const GridWindow grid{
-      {box.shape, box.protocol, window, order_.rule, box.speeds}, model_.get(), layout_.get(), box.effort};
+  const GridWindow grid{{box.shape, box.protocol, window, order_.rule, box.speeds, box.leg},
+                        model_.get(),
+                        layout_.get(),
+                        box.effort};
   input_rounds_ = input_rounds(model_->model(), grid, box.box);
   const Slab input{window.shot_length, window.begin + input_rounds_.begin, window.begin + input_rounds_.end};
   const Round shot_start = box.job.shot_start(0);

@@ -115,7 +115,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   box_.units.assign(taken.gang_size, std::nullopt);
   BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
   box_.run = &run;
-  placement_->avoid_others();
+  if (taken.gang_size > 1) placement_->avoid_others();
   std::atomic<uint32_t>& steps = backplane_.signs(id_).steps;
   std::optional<Answer> answer;
   for (uint32_t turn = 1; box_.run && !(answer && box_.unsent.empty()); turn++) {

@@ -17,6 +17,9 @@ constexpr Duration kBacklog = std::chrono::milliseconds(500);
 constexpr double kPartDefects = 32 << 10;
 constexpr double kPartDefectsForLowLatency = 8 << 10;
 constexpr Duration kShortestPart = std::chrono::microseconds(300);
+/// The last part of a window of several is this short, if that is half a part or less, so that the units
+/// decode the others meanwhile. journal/legs.md.
+constexpr Duration kLastPart = std::chrono::milliseconds(60);
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 /// A window that waits because its stream lags looks this often whether that is still so.
 constexpr Duration kLagPoll = 2 * BatchSchedule::kLinger;
@@ -181,8 +184,12 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     if (paced <= linger()) gather_until = std::min(gather_until, next_ + small_batch_);
     gather_until = std::max(gather_until, due);
     if (paced <= shortest_part()) {
-      const Round parts = (end - next_ - 1) / largest_part() + 1;
-      if (parts > 1) most = std::min(most, std::max(due, next_ + (end - next_) / parts));
+      const Round part = largest_part();
+      const auto last = static_cast<Round>(*plan_.entry.rate * to_seconds(kLastPart)) + 1;
+      const bool ends_short = 2 * last <= std::min(part, end - next_) && window_end_after(0) > 2 * part;
+      const Round rounds = end - next_ - (ends_short ? last : 0);
+      const Round parts = (rounds - 1) / part + 1;
+      if (parts > 1 || ends_short) most = std::min(most, std::max(due, next_ + rounds / parts));
     }
   } else if (plan_.awaits_errors() && !length_declared_) {
     const bool stalls =

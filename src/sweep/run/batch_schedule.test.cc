@@ -115,6 +115,16 @@ TEST(BatchSchedule, SendsALargeWindowInEvenParts) {
   }
 }
 
+TEST(BatchSchedule, EndsASlowLargeWindowWithAShortPart) {
+  StreamPlan plan = small_plan(20, 20);
+  const auto noisy = std::make_shared<Device>(*plan.device);
+  noisy->peak_defects = 4000;
+  plan.device = noisy;
+  std::vector<Round> ends;
+  for (const Claim& claim : all_claims(plan, at(2))) ends.push_back(claim.end());
+  EXPECT_EQ(ends, (std::vector<Round>{6, 12, 18, 20, 26, 32, 38, 40}));
+}
+
 TEST(BatchSchedule, SlowRoundsDoNotWaitForTheirWindow) {
   const std::vector<Claim> claims = all_claims(small_plan(100, 0.5), at(11));
   ASSERT_EQ(claims.size(), 5);

@@ -1,0 +1,89 @@
+#include "pool/stream/legs.h"
+
+#include "base/error.h"
+#include "grid/chain/chain.h"
+#include "pool/schedule/policy.h"
+
+namespace seamgrid::pool {
+
+using namespace policy;
+
+void Legs::fit(const Segment& segment) {
+  while (segment.end > segment_end_ && !empty() && segment.window.begin + end() >= segment_end_) drop_last();
+  segment_end_ = segment.end;
+}
+
+Leg Legs::next(const Model& model, Job& job, uint32_t leg_end) {
+  furthest_ = std::max(furthest_, leg_end);
+  if (empty()) return {0, leg_end};
+  job.input =
+      slice_pieces(job.input, job.input.front().first + end() - least_leg_rounds(model), job.input_end);
+  return {end(), leg_end, outcomes_.back().baton};
+}
+
+void Legs::add(uint32_t end, Outcome outcome) {
+  ends_.push_back(end);
+  outcomes_.push_back(std::move(outcome));
+}
+
+void Legs::drop_last() {
+  SG_CHECK(!empty());
+  ends_.pop_back();
+  outcomes_.pop_back();
+}
+
+Outcome Legs::finish(const Job& job, Outcome last) {
+  outcomes_.push_back(std::move(last));
+  Outcome whole = whole_outcome(job, join_outcomes(outcomes_, {}));
+  *this = {};
+  return whole;
+}
+
+LegPacer::LegPacer(const Model& model, const WindowSize& window)
+    : shortest_scout_(std::max(kShortestScout, 2 * least_leg_rounds(model))),
+      longest_scout_(std::max(shortest_scout_, kLongestScout * static_cast<double>(window.rounds))),
+      scout_(std::clamp(kFirstScoutPerDefect * window.defects / static_cast<double>(window.rounds),
+                        shortest_scout_, longest_scout_)) {}
+
+void LegPacer::on_rounds(Round rounds, Duration cost, Time now) {
+  arrived_ += since_ ? rounds : 0;
+  since_ = since_.value_or(now);
+  batch_rounds_ = rounds;
+  round_seconds_ = to_seconds(cost + Duration(1)) / static_cast<double>(rounds);
+}
+
+void LegPacer::on_window(Time now) {
+  closing_rounds_ = batch_rounds_;
+  since_ = now;
+  arrived_ = 0;
+}
+
+void LegPacer::on_baton(bool has_held) {
+  scout_ = std::clamp(scout_ * (has_held ? kScoutShrinks : kScoutGrows), shortest_scout_, longest_scout_);
+}
+
+std::optional<LegPacer::Next> LegPacer::next(const Legs& legs, Round present, Round rounds, uint32_t units,
+                                             Time now) const {
+  const auto scout = static_cast<uint32_t>(scout_);
+  const auto rounds_in = [&](Duration cost) { return to_seconds(cost) / round_seconds_; };
+  const double begin = legs.end();
+  // After a refutation it must get further than before, or the same legs would fail again.
+  const double full = std::max(
+      {rounds_in(kLegBox * std::min(units, kNarrowGrid)), kScoutsPerLeg * scout, legs.furthest() - begin});
+  const double length = std::min(static_cast<double>(present) - scout - begin, full);
+  if (length < std::max<double>(scout, rounds_in(kLeastLeg))) return std::nullopt;
+
+  const auto arriving_in = [&](Duration time) {
+    return to_seconds(time) / to_seconds(now - *since_ + Duration(1)) * static_cast<double>(arrived_);
+  };
+  const Duration time = std::min(from_seconds((length + scout) * round_seconds_), kLongBox);
+  const auto missing = static_cast<double>(rounds - present);
+  const bool is_last_chance = missing - static_cast<double>(closing_rounds_.value_or(batch_rounds_)) <=
+                              arriving_in(time + kLegMargin);
+  if (missing < arriving_in(time) || (length < full && (!is_last_chance || length < 2 * missing)))
+    return std::nullopt;
+  const auto end = static_cast<uint32_t>(begin + length);
+  return Next{end, end + scout};
+}
+
+}  // namespace seamgrid::pool
