@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "decode/kernel/flat_tables.h"
+#include "decode/kernel/tables.h"
 #include "decode/round_bounds.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
@@ -15,8 +16,9 @@ bool FlatShots::suit(const KernelModel& model, Round shot_length) {
   constexpr uint64_t kMostDetectors = 1 << 12;
   constexpr uint64_t kMostEdges = 16 * kMostDetectors;
   const Model& graph = model.model();
-  if (!graph.suits_kernel() || has_likely_edges(graph) || shot_length == kEndless ||
-      shot_length > kMostDetectors || segment_at(graph.windowing(), shot_length, 0).end != shot_length)
+  if (!graph.suits_kernel() || graph.steering() != Steering::kNone || has_likely_edges(graph) ||
+      shot_length == kEndless || shot_length > kMostDetectors ||
+      segment_at(graph.windowing(), shot_length, 0).end != shot_length)
     return false;
   uint64_t edges = 0;
   for (Round round = 0; round < shot_length; round++) edges += graph.kind(round, shot_length).edges.size();
@@ -63,8 +65,8 @@ std::optional<RoundsView> FlatShots::flatten(RoundsView shots) {
 }
 
 bool FlatShots::predict(Kernel& kernel, Rule rule, RoundsView shots, std::span<uint64_t> observables) {
-  kernel.start_batch(*reinterpret_cast<const kernel::Tables*>(tables_.view().data()),
-                     model_.model().version());
+  const auto& tables = *reinterpret_cast<const kernel::Tables*>(tables_.view().data());
+  kernel.start_batch(tables, tables.matches);
   if (!kernel.add_window({1, 0, shots.rounds()}, shots) || !kernel.run(model_.half_passes(rule)))
     return false;
   edges_.clear();

@@ -67,7 +67,11 @@ void check_fits_kernel(const Model& model, Round shot_length) {
 Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
-void Kernel::start_batch(const kernel::Tables& tables, uint32_t version) {
+void Kernel::start_batch(const KernelModel& model) {
+  start_batch(model.kernel_tables(), model.kernel_tables().matches);
+}
+
+void Kernel::start_batch(const kernel::Tables& tables, bool matches) {
   // So that one huge window doesn't hold its memory for good. Windows of its size may alternate with others.
   constexpr size_t kHuge = 1 << 24;
   constexpr uint32_t kSmallBatches = 1 << 12;
@@ -78,7 +82,7 @@ void Kernel::start_batch(const kernel::Tables& tables, uint32_t version) {
     matcher_.reset();
     largest_batch_ = 0;
   }
-  matches_ = version == kMatchedVersion;
+  matches_ = matches;
   if (matches_ && !matcher_) matcher_ = std::make_unique<matching::OnKernel>();
   kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;

@@ -36,9 +36,9 @@ class Kernel final : public HalfPassRunner {
   ~Kernel() override;
 
   /// `model` must last until the batch's edges are taken.
-  void start_batch(const KernelModel& model) { start_batch(model.kernel_tables(), model.model().version()); }
-  /// With kMatchedVersion its half-passes match exactly (decode/matching/).
-  void start_batch(const kernel::Tables& tables, uint32_t version);
+  void start_batch(const KernelModel& model);
+  /// If it `matches`, its half-passes do so exactly (decode/matching/).
+  void start_batch(const kernel::Tables& tables, bool matches);
   /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its
   /// shot's end, for several whole shots. Returns false, and adds nothing, if the model lacks one of the
   /// detectors. Throws `Error` unless the window `fits_kernel`.

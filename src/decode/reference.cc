@@ -10,6 +10,7 @@
 #include "decode/reference/half_pass.h"
 #include "decode/reference/matching.h"
 #include "decode/reference/version1.h"
+#include "model/hubs.h"
 
 namespace seamgrid {
 namespace {
@@ -73,12 +74,21 @@ std::vector<SlabEdge> edges_of_heralds(const SlabGraph& graph, RoundsView defect
   return edges;
 }
 
-int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, const Results& results) {
-  if (link.weight == 0 || guides == 0) return link.weight;
+int shift_in(Shifts shifts, const Link& link, PartSet guides) {
+  if (shifts.empty() || link.round < 0) return 0;
+  const auto own = std::ranges::equal_range(shifts[link.round], link.edge, {}, shifted_edge);
+  return own.empty() ? 0 : shift_of(own.back(), takes_guided_shifts(guides));
+}
+
+int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, const Results& results,
+                      Shifts shifts) {
+  if (link.weight == 0) return 0;
   const RoundKind& kind = graph.kind(link.round);
-  int64_t weight = kind.start_weight(link.edge, guides);
+  const int64_t start = kind.start_weight(link.edge, guides);
+  int64_t weight = std::clamp<int64_t>(start + shift_in(shifts, link, guides), kMinWeight, kMaxWeight);
+  if (guides == 0) return weight;
   for (const Backer& backer : kind.backers_of(link.edge)) {
-    if (results.has(link.round + backer.round_offset, backer.edge, guides))
+    if (backer.offer < start && results.has(link.round + backer.round_offset, backer.edge, guides))
       weight = std::min<int64_t>(weight, backer.offer);
   }
   return weight;
@@ -96,7 +106,8 @@ std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab&
 }
 
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
-                                                    RoundsView defects, const CheckIn& check_in) {
+                                                    RoundsView defects, const CheckIn& check_in,
+                                                    Shifts shifts) {
   if (model.version() == kRatiosVersion) throw Error("the reference decodes no graph by its ratios");
   if (model.version() == 1) return reference::run_version_1(model, rule, slab, defects);
   const SlabGraph graph(model, slab);
@@ -104,11 +115,13 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   results.replace(Part::kHeralds, edges_of_heralds(graph, defects));
   reference::Reaches reaches;
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
-    const auto weigh = [&](const Link& link) { return guided_weight(graph, link, pass.guides, results); };
+    const auto weigh = [&](const Link& link) {
+      return guided_weight(graph, link, pass.guides, results, shifts);
+    };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
-    auto edges = model.version() == kMatchedVersion
+    auto edges = half_passes_match(model)
                      ? match_half_pass(graph, weigh, own, check_in, its_reaches)
                      : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "decode/rule.h"
-#include "rounds/round_lists.h"
+#include "rounds/steering.h"
 
 namespace seamgrid {
 
@@ -17,7 +17,8 @@ using CheckIn = std::function<void()>;
 
 /// The rule on one slab, last resort included. `defects` has the slab's rounds. The edges are sorted.
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
-                                                    RoundsView defects, const CheckIn& check_in = {});
+                                                    RoundsView defects, const CheckIn& check_in = {},
+                                                    Shifts shifts = {});
 
 /// The last resort alone, for a slab on which some half-pass can't finish. The fast path has no other.
 std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab& slab, RoundsView defects);

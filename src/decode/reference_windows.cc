@@ -28,6 +28,7 @@ struct Shot {
   Round first_round;
   RoundsView defects;
   CheckIn check_in;
+  Shifts shifts;  ///< Empty, or for the rounds of `defects`.
 
   const RoundKind& kind(Round round) const { return model.kind(round, length); }
   Set likely(Round round) const { return {kind(round).likely_edges.begin(), kind(round).likely_edges.end()}; }
@@ -56,7 +57,9 @@ struct Shot {
     for (Round round = segment.window.begin; round < segment.window.end; round++) {
       add_round(window, left_after(round, round == 0 ? Set{} : likely(round - 1), likely(round)));
     }
-    const auto edges = reference_slab(model, rule, segment.window, window, check_in);
+    const auto edges =
+        reference_slab(model, rule, segment.window, window, check_in,
+                       shifts.subspan(shifts.empty() ? 0 : segment.window.begin - first_round));
     if (!edges) return std::nullopt;
     std::vector<Set> kept;
     for (Round round = segment.begin; round < segment.end; round++) kept.push_back(likely(round));
@@ -90,31 +93,45 @@ struct Shot {
   }
 };
 
+/// Returns what `decode` makes of the shot, once any steering is taken out of its defects.
+std::optional<RoundLists> steer(const Shot& given, const auto& decode) {
+  if (given.model.steering() == Steering::kNone) return decode(given);
+  SteeredRounds rounds;
+  if (!SteeringCode(given.model).read(given.defects, given.first_round, given.length, rounds))
+    return std::nullopt;
+  return decode(Shot{given.model.along(given.first_round, rounds.slots), given.rule, given.length,
+                     given.first_round, rounds.defects, given.check_in, rounds.shifts});
+}
+
 }  // namespace
 
 std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
                                             Round first_round, RoundsView defects, const CheckIn& check_in) {
-  const Shot shot{model, rule, shot_length, first_round, defects, check_in};
-  const auto before =
-      begin == 0 ? std::nullopt : shot.decode_window(shot.segment(begin - model.windowing().core));
-  const auto rounds = shot.decode_segment(shot.segment(begin), before ? before->back() : Set{});
-  if (!rounds) return std::nullopt;
-  RoundLists corrections;
-  for (const Set& round : *rounds) add_round(corrections, round);
-  return corrections;
+  const auto decode = [&](const Shot& shot) -> std::optional<RoundLists> {
+    const auto before =
+        begin == 0 ? std::nullopt : shot.decode_window(shot.segment(begin - model.windowing().core));
+    const auto rounds = shot.decode_segment(shot.segment(begin), before ? before->back() : Set{});
+    if (!rounds) return std::nullopt;
+    RoundLists corrections;
+    for (const Set& round : *rounds) add_round(corrections, round);
+    return corrections;
+  };
+  return steer({model, rule, shot_length, first_round, defects, check_in}, decode);
 }
 
 std::optional<RoundLists> reference_shot(const Model& model, Rule rule, Round shot_length,
                                          RoundsView defects) {
-  const Shot shot{model, rule, shot_length, 0, defects};
-  RoundLists corrections;
-  for (Set before; corrections.rounds() < defects.rounds();) {
-    const auto rounds = shot.decode_segment(shot.segment(corrections.rounds()), before);
-    if (!rounds) return std::nullopt;
-    for (const Set& round : *rounds) add_round(corrections, round);
-    before = rounds->back();
-  }
-  return corrections;
+  const auto decode = [&](const Shot& shot) -> std::optional<RoundLists> {
+    RoundLists corrections;
+    for (Set before; corrections.rounds() < defects.rounds();) {
+      const auto rounds = shot.decode_segment(shot.segment(corrections.rounds()), before);
+      if (!rounds) return std::nullopt;
+      for (const Set& round : *rounds) add_round(corrections, round);
+      before = rounds->back();
+    }
+    return corrections;
+  };
+  return steer({model, rule, shot_length, 0, defects}, decode);
 }
 
 }  // namespace seamgrid

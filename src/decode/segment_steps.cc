@@ -12,6 +12,7 @@
 #include "decode/ratios/clusters.h"
 #include "decode/reference.h"
 #include "decode/round_bounds.h"
+#include "decode/shifter.h"
 #include "decode/syndrome_check.h"
 #include "rounds/steering.h"
 
@@ -143,6 +144,7 @@ struct SegmentSteps::State {
   RoundLists left;
   OpenJunction junction;
   SteeredRounds steered;
+  Shifter shifter;
 
   /// Appends some rounds of the window's result, with the likely edges toggled.
   void append_kept(const Model& model, Round shot_length, Round begin, Round end, WindowEdges& edges,
@@ -197,6 +199,9 @@ struct SegmentSteps::State {
         if (feeds_ensemble) fed.observe(pass, state);
       });
     }
+    if (model.model().steering() != Steering::kNone &&
+        !std::ranges::all_of(steered.shifts, std::ranges::empty))
+      shifter.start(kernel.state(), model.half_passes(rule), steered.shifts);
     return kernel.run(model.half_passes(rule), usual_check_table(model), std::move(is_hopeless));
   }
 

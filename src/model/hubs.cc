@@ -51,6 +51,10 @@ Model matched_if_mostly_hubs(const Model& model) {
   return is_mostly_hubs(model) ? with_version(model, kMatchedVersion).with_former(model) : model;
 }
 
+bool half_passes_match(const Model& model) {
+  return model.version() == kMatchedVersion || (model.version() == kSteeredVersion && is_mostly_hubs(model));
+}
+
 Model with_version(const Model& model, uint32_t version) {
   Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
   std::memcpy(&bytes[offsetof(ModelHeader, version)], &version, sizeof version);

@@ -154,7 +154,7 @@ Model Model::with_windowing(Windowing windowing) const {
 }
 
 Model Model::steered(Steering steering) const {
-  if (version_ != kModelVersion)
+  if (version_ != kModelVersion && version_ != kMatchedVersion)
     throw Error("only a model that was compiled from an error model can take other weights in each round");
   ModelHeader header = read_header(bytes_.view());
   header.version = kSteeredVersion;

@@ -1,8 +1,10 @@
 #include "rounds/steering.h"
 
-#include <algorithm>
+#include "model/limits.h"
 
 namespace seamgrid {
+
+static_assert(kMaxRoundDetectors + kMaxUnrolledRounds <= kFirstShiftItem);
 
 SteeringCode::SteeringCode(const Model& model)
     : model_(model),
@@ -29,9 +31,12 @@ bool SteeringCode::may_follow(uint32_t slot, uint32_t next) const {
 bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, SteeredRounds& out) const {
   out.defects.clear();
   out.slots.clear();
+  out.shifts.clear();
+  Round in_shot = first;
   for (size_t r = 0; r < rounds.rounds(); r++) {
     std::span<const uint32_t> items = rounds[r];
-    const size_t defects = std::ranges::lower_bound(items, first_slot_item_) - items.begin();
+    const size_t defects =
+        std::ranges::find_if(items, [&](uint32_t item) { return item >= first_slot_item_; }) - items.begin();
     out.defects.add_round(items.first(defects));
     items = items.subspan(defects);
     if (model_.steering() == Steering::kWeightsAndSlot) {
@@ -43,7 +48,12 @@ bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, Steer
       out.slots.push_back(slot);
       items = items.subspan(1);
     }
-    if (!items.empty()) return false;
+    const uint32_t slot = out.slots.empty() ? model_.slot(in_shot, shot_length) : out.slots.back();
+    const size_t edges = model_.kinds()[model_.slot_kinds()[slot]].edges.size();
+    if (!items.empty() && (items.front() < kFirstShiftItem || shifted_edge(items.back()) >= edges))
+      return false;
+    out.shifts.push_back(items);
+    if (++in_shot == shot_length) in_shot = 0;
   }
   return true;
 }

@@ -5,17 +5,51 @@
 // the model's rounds, and S its slots, a round has:
 //
 //   its defects, below W;
-//   W + its slot, if the model has Steering::kWeightsAndSlot.
+//   W + its slot, if the model has Steering::kWeightsAndSlot;
+//   a `shift_item` for each of its edges that is to weigh otherwise (docs/rule.md).
+
+#include <algorithm>
 
 #include "model/model.h"
 #include "rounds/round_lists.h"
 
 namespace seamgrid {
 
+/// What a round adds to the start weights of one of its edges.
+struct Shift {
+  int unguided = 0;  ///< Where only heralds guide, or nothing does.
+  int guided = 0;
+};
+constexpr bool takes_guided_shifts(PartSet guides) { return guided_index(guides) != 0; }
+
+constexpr int kShiftBits = 7;
+constexpr int kLeastShift = -64;
+constexpr int kGreatestShift = kLeastShift + (1 << kShiftBits) - 1;
+constexpr uint32_t kFirstShiftItem = 1 << 24;
+/// Only so many of a round's edges have items.
+constexpr EdgeIndex kShiftableEdges = -kFirstShiftItem >> 2 * kShiftBits;
+
+constexpr int shift_place(bool is_guided) { return is_guided ? kShiftBits : 0; }
+/// Items rise with their edges. Each number is kept within kLeastShift to kGreatestShift.
+constexpr uint32_t shift_item(EdgeIndex edge, Shift shift) {
+  const auto bits = [](int by) -> uint32_t {
+    return std::clamp(by, kLeastShift, kGreatestShift) - kLeastShift;
+  };
+  return kFirstShiftItem + (edge << 2 * kShiftBits | bits(shift.guided) << kShiftBits | bits(shift.unguided));
+}
+constexpr EdgeIndex shifted_edge(uint32_t item) { return (item - kFirstShiftItem) >> 2 * kShiftBits; }
+constexpr int shift_of(uint32_t item, bool is_guided) {
+  return static_cast<int>((item >> shift_place(is_guided)) % (1 << kShiftBits)) + kLeastShift;
+}
+
+/// By round: its shift items. Of several for one edge, the last counts.
+using Shifts = std::span<const std::span<const uint32_t>>;
+
 /// Some consecutive rounds, taken apart.
 struct SteeredRounds {
   RoundLists defects;
-  std::vector<uint32_t> slots;  ///< By round, if they name any. For `Model::along`.
+  std::vector<uint32_t> slots;                    ///< By round, if they name any. For `Model::along`.
+  std::vector<std::span<const uint32_t>> shifts;  ///< By round. They view the rounds that were read.
 };
 
 class SteeringCode {
@@ -25,8 +59,8 @@ class SteeringCode {
 
   uint32_t slot_item(uint32_t slot) const { return first_slot_item_ + slot; }
 
-  /// Replaces `out` with rounds of a shot, from round `first`. They may come from anyone: this returns false
-  /// if they are malformed, or their slots don't fit together.
+  /// Replaces `out` with rounds of a shot, from round `first`, or of several whole shots. They may come from
+  /// anyone: this returns false if they are malformed, or their slots don't fit together.
   bool read(RoundsView rounds, Round first, Round shot_length, SteeredRounds& out) const;
 
   /// A slot stands for its kind of round among these neighbours, which fix all of the decoder's tables for

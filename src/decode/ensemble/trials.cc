@@ -11,7 +11,7 @@ void Trials::start(const Graph& graph, const Slab& slab, size_t first, RoundsVie
   first_ = first;
   window_ = {slab.shot_length, slab.begin + first, slab.begin + first + defects.rounds()};
   trial_ = 0;
-  kernel_.start_batch(graph.model.kernel_tables(), kModelVersion);  // No trial matches.
+  kernel_.start_batch(graph.model.kernel_tables(), /*matches=*/false);
   SG_CHECK(kernel_.add_window(window_, defects));
   kernel::State& state = kernel_.state();
   together_ = state.positions() <= kMostPositionsTogether ? 2 : 1;

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "decode/kernel/layout.h"
 #include "decode/kernel/stencils.h"
+#include "model/hubs.h"
 
 namespace seamgrid::kernel {
 namespace {
@@ -71,6 +72,7 @@ class Builder {
     tables_.instructions = instructions;
     tables_.is_uniform = layout_.is_uniform();
     tables_.has_heralds = (model.parts().present & bit_of(Part::kHeralds)) != 0;
+    tables_.matches = half_passes_match(model);
     tables_.pitch = layout_.pitch();
     tables_.by_layer_size = Divisor(tables_.layer_size());
     for (const RoundKind& kind : model.kinds()) {
@@ -281,6 +283,7 @@ class Builder {
                                               : arena_.add(wide);
       }
       for (size_t part = 0; part < kPartCount; part++) tables.numbers[part] = add_numbers(layout, part);
+      if (model_.steering() != Steering::kNone) tables.names = add_names(layout);
     }
     std::vector<Offset> offsets;
     for (Offset offset = arena_.add(all, 64); offsets.size() < all.size(); offset += sizeof(RoundTables))
@@ -299,6 +302,19 @@ class Builder {
       sites.push_back(stencil << tables_.site_bits | place << 2 | index_of(part));
     }
     return arena_.add(sites);
+  }
+
+  Offset add_names(const RoundLayout& layout) {
+    const RoundKind& kind = model_.kinds()[layout.kind];
+    std::vector<std::array<uint32_t, 2>> names(kind.edges.size(), {kOwnLane, kOwnLane});
+    for (EdgeIndex e = kind.vertex_edges[kind.part_starts[index_of(Part::kFirst)]]; e < kind.first_absent();
+         e++) {
+      const Edge& edge = kind.edges[e];
+      names[e] = {name_in_both_parts(edge.part, layout.near_names[e]),
+                  name_in_both_parts(edge.part,
+                                     (edge.far == Far::kBoundary ? layout.near_names : layout.far_names)[e])};
+    }
+    return arena_.add(names);
   }
 
   Offset add_numbers(const RoundLayout& layout, size_t part) {

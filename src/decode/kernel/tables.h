@@ -133,6 +133,8 @@ struct RoundTables {
   std::array<uint32_t, kPartCount> stencil_ends;  ///< All of those numbers are lower.
   /// By byte of the round's plane: the `EdgeIndex` of its first edge << 8 | the bits that are edges.
   std::array<Offset, kPartCount> numbers;
+  /// Only if the model is steered. By edge: each end's `name_in_both_parts`, or kOwnLane if it is in neither.
+  Offset names;
 };
 
 /// The start of the tables' bytes.
@@ -140,6 +142,7 @@ struct alignas(64) Tables {
   InstructionSet instructions;
   bool is_uniform;
   bool has_hubs;
+  bool matches;  ///< `half_passes_match`.
   bool has_heralds;
   bool sites_have_stencils;  ///< False if they don't fit.
   uint32_t site_bits;
@@ -195,7 +198,12 @@ constexpr int64_t plane_bit(bool is_uniform, int64_t name) {
   return is_uniform ? (name >> 4) * 8 + (name & 7) : name;
 }
 
-/// The model has version 2. The bytes must be put at a multiple of 64.
+/// Numbers the names of A and B together.
+constexpr uint32_t name_in_both_parts(Part part, uint32_t name) {
+  return name / 16 * 32 + (part == Part::kSecond ? 16 : 0) + name % 16;
+}
+
+/// The model `suits_kernel`. The bytes must be put at a multiple of 64.
 Bytes build_tables(const Model& model, InstructionSet instructions);
 
 }  // namespace seamgrid::kernel

@@ -1,0 +1,94 @@
+#include <gtest/gtest.h>
+
+#include "decode/reference.h"
+#include "decode/shot_decoder.h"
+#include "model/fixtures.testing.h"
+#include "rounds/codec.h"
+#include "rounds/sample.testing.h"
+#include "rounds/steering.h"
+
+namespace seamgrid {
+namespace {
+
+using Random = std::mt19937_64;
+
+/// Shifts a third of all edges, by up to `most` each way.
+RoundLists with_shifts(const Model& model, RoundsView defects, int most, Random& random) {
+  const auto draw = [&] { return static_cast<int>(random() % (2 * most + 1)) - most; };
+  RoundLists rounds;
+  for (size_t r = 0; r < defects.rounds(); r++, rounds.end_round()) {
+    rounds.items.insert(rounds.items.end(), defects[r].begin(), defects[r].end());
+    for (EdgeIndex e = 0; e < model.kind(r, defects.rounds()).edges.size(); e++) {
+      if (random() % 3 == 0) rounds.items.push_back(shift_item(e, {draw(), draw()}));
+    }
+  }
+  Bytes code;
+  encode_rounds(rounds, code);
+  RoundLists decoded;
+  decode_rounds(code, 0, rounds.rounds(), decoded);
+  EXPECT_EQ(decoded, rounds);
+  return rounds;
+}
+
+/// Eighteen detectors that are all joined, so that the half-passes match.
+std::string clique_dem() {
+  std::string dem = "error(0.1) D0\n";
+  for (int u = 0; u < 18; u++) {
+    for (int v = 0; v < u; v++) dem += "error(0.05) D" + std::to_string(u) + " D" + std::to_string(v) + "\n";
+  }
+  return dem;
+}
+
+std::string dem_of(uint64_t seed) {
+  return seed % 4 == 0
+             ? surface_code_dem({.rounds = 20, .p_bulk = 0.01, .spelling = static_cast<Spelling>(seed % 3)})
+         : seed % 8 == 1 ? toric_code_dem(5, 8, 0.02)
+         : seed % 8 == 5 ? clique_dem()
+                         : random_graph_dem(seed);
+}
+
+TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) {
+  int changed = 0;
+  for (uint64_t seed = 0; seed < 40; seed++) {
+    Random random(seed);
+    const NoisyModel noisy = compile_noisy_model(dem_of(seed), "test");
+    const Model hard = with_short_windows(noisy.model);
+    const Model model = hard.steered(Steering::kWeights);
+    const Round length = model.source_length();
+    const RoundLists defects = sample_shot(noisy, length, random).defects;
+    const RoundLists unmoved = with_shifts(model, defects, 0, random);
+    const RoundLists moved = with_shifts(model, defects, seed % 3 == 0 ? 70 : 20, random);
+    for (const Rule rule : {Rule::kPlain, Rule::kCorrelated, Rule::kAccurate}) {
+      const std::array expected{reference_shot(hard, rule, length, defects),
+                                reference_shot(model, rule, length, moved)};
+      changed += expected[0] != expected[1] ? 1 : 0;
+      for (const InstructionSet instructions : supported_instruction_sets()) {
+        const KernelModel tables(model, instructions);
+        ShotDecoder decoder(tables, rule);
+        const auto decode = [&](const RoundLists& rounds) {
+          RoundLists edges;
+          return decoder.decode(length, rounds, edges) ? std::optional(edges) : std::nullopt;
+        };
+        ASSERT_TRUE(decode(unmoved) == expected[0]) << seed;
+        ASSERT_TRUE(decode(moved) == expected[1]) << seed;
+        ASSERT_TRUE(decode(defects) == expected[0]) << seed;
+      }
+    }
+  }
+  EXPECT_GT(changed, 60);
+}
+
+TEST(Shifts, OfAnEdgeThatTheRoundLacksFailTheShot) {
+  const KernelModel model(compile_model("error(0.1) D0 D1", "test").steered(Steering::kWeights));
+  RoundLists rounds;
+  RoundLists edges;
+  for (const uint32_t item : {shift_item(0, {}), shift_item(1, {}), kFirstShiftItem - 1, UINT32_MAX}) {
+    rounds.clear();
+    rounds.add_round({&item, 1});
+    EXPECT_EQ(ShotDecoder(model, kDefaultRule).decode(1, rounds, edges), item == shift_item(0, {}));
+    EXPECT_EQ(reference_shot(model.model(), kDefaultRule, 1, rounds).has_value(), item == shift_item(0, {}));
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid
