@@ -12,7 +12,22 @@ namespace {
 /// Beyond these, the ledger draws a round again to check it.
 constexpr Round kKeptRounds = 1 << 18;
 
+/// If no shot before it was cut short.
+Position planned_position(Round round, Round shot_length) {
+  return shot_length == kEndless ? Position{round, 0, round}
+                                 : Position{round, round / shot_length, round % shot_length};
+}
+
 }  // namespace
+
+bool ends_a_long_window(const Windowing& windowing, Round shot_length, const RoundClock& clock,
+                        const Position& delivered, Time now) {
+  constexpr Duration kMargin = TakeoverPolicy::kClearOfWindow;
+  const Round period = std::min(windowing.core != 0 ? windowing.core : shot_length,
+                                shot_length != kEndless ? shot_length : Round{windowing.core});
+  return clock.due(delivered.round + period) - clock.due(delivered.round) > 2 * kMargin &&
+         segment_ready(windowing, delivered, planned_position(clock.due_by(now + kMargin), shot_length));
+}
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
                      Origin origin, Open open, RunWorkers& workers)
@@ -156,10 +171,7 @@ void JobStream::check_end(const Extent& last, const RunClock& run_clock) const {
 }
 
 bool JobStream::is_planned(const Position& position) const {
-  const Round round = position.round;
-  const Round length = plan_.shot_length;
-  return position ==
-         (length == kEndless ? Position{round, 0, round} : Position{round, round / length, round % length});
+  return position == planned_position(position.round, plan_.shot_length);
 }
 
 bool JobStream::may_judge(const CorrectionBatch& batch) const {
@@ -238,6 +250,11 @@ void JobStream::release(Time now) {
 void JobStream::stop_after_a_batch(Time now, const Offers& offers) {
   if (offers.batches == batches_at_release_ && offers.owed_from < now + TakeoverPolicy::kHandOver &&
       now < *released_at_ + TakeoverPolicy::kHandOver)
+    return;
+  if (const std::optional<RoundClock> clock = plan_.clock(clock_.start);
+      clock && now < *released_at_ + 2 * TakeoverPolicy::kClearOfWindow &&
+      ends_a_long_window(plan_.device->model.windowing(), plan_.shot_length, *clock,
+                         checker_->deliveries().position, now))
     return;
   feeder_->abandon();
   sent_ = producer_->next();

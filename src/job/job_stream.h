@@ -7,6 +7,11 @@
 
 namespace seamgrid {
 
+/// Whether a hand-over that began now might make a window late that has more rounds than waiting for it
+/// would.
+bool ends_a_long_window(const Windowing& windowing, Round shot_length, const RoundClock& clock,
+                        const Position& delivered, Time now);
+
 /// One generator's spell with a job's stream: it takes both ends, goes on from the cursor, and runs the
 /// sweep's feeder and checker until the stream is done or another generator has it. One thread at a time
 /// calls these methods.

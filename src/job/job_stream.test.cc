@@ -408,5 +408,18 @@ TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {
   EXPECT_LE(read.lag.quantile(0.99), figures.lag.quantile(0.997));
 }
 
+TEST(LongWindow, KeepsAHandOverAwayFromJustBeforeItsEndUntilItIsDelivered) {
+  const RoundClock clock(Time(), 100, {});
+  const auto at = [](double seconds) { return Time() + from_seconds(seconds); };
+  for (const auto& [windowing, shot_length] : {std::pair<Windowing, Round>{{}, 110}, {{100, 10}, kEndless}}) {
+    const Position next = shot_length == kEndless ? Position{100, 0, 100} : Position{110, 1, 0};
+    EXPECT_FALSE(ends_a_long_window(windowing, shot_length, clock, {}, at(0.9)));
+    EXPECT_TRUE(ends_a_long_window(windowing, shot_length, clock, {}, at(1.05)));
+    EXPECT_TRUE(ends_a_long_window(windowing, shot_length, clock, {}, at(1.12)));
+    EXPECT_FALSE(ends_a_long_window(windowing, shot_length, clock, next, at(1.12)));
+  }
+  EXPECT_FALSE(ends_a_long_window({}, 10, clock, {}, at(0.09))) << "it is short";
+}
+
 }  // namespace
 }  // namespace seamgrid

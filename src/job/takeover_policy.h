@@ -121,6 +121,9 @@ struct TakeoverPolicy {
   static constexpr Duration kOfferLifetime = Ms(2000);
   /// About what a hand-over takes. A stream stops just after a batch, unless the next is further off.
   static constexpr Duration kHandOver = Ms(30);
+  /// One late window is 1% of a stream that has few. So if they last twice this, it doesn't stop this near to
+  /// the end of one.
+  static constexpr Duration kClearOfWindow = Ms(120);
   /// A generator that has stopped a stream waits this long for the last corrections.
   static constexpr Duration kLongestDrain = Ms(100);
   /// Its successor goes back to the saved cursor after this.
@@ -140,6 +143,7 @@ struct TakeoverPolicy {
   static constexpr double kChoiceStep = 0.75;
 
   static_assert(kSlackWhenBusy < kSlack && kBusy < kRoomy && kOfferLifetime < kPromiseLifetime);
+  static_assert(2 * kClearOfWindow + kLongestDrain < kOfferLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
