@@ -16,7 +16,7 @@
 namespace seamgrid {
 
 /// What a round adds to the start weights of one of its edges.
-struct Shift {
+struct EdgeShift {
   int unguided = 0;  ///< Where only heralds guide, or nothing does.
   int guided = 0;
 };
@@ -31,7 +31,7 @@ constexpr EdgeIndex kShiftableEdges = -kFirstShiftItem >> 2 * kShiftBits;
 
 constexpr int shift_place(bool is_guided) { return is_guided ? kShiftBits : 0; }
 /// Items rise with their edges. Each number is kept within kLeastShift to kGreatestShift.
-constexpr uint32_t shift_item(EdgeIndex edge, Shift shift) {
+constexpr uint32_t shift_item(EdgeIndex edge, EdgeShift shift) {
   const auto bits = [](int by) -> uint32_t {
     return std::clamp(by, kLeastShift, kGreatestShift) - kLeastShift;
   };
