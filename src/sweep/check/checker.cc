@@ -133,7 +133,7 @@ void Checker::accept(const Findings& findings) {
     fault = "a window was cut short, though its shot was not sealed there";
   }
   if (!fault.empty()) report_wrong(extent.first.round, std::max(extent.rounds, 1U), fault);
-  if (extent.first.round < awaited || findings.due.empty()) return;
+  if (extent.first.round < awaited || findings.ages.empty()) return;
 
   deliveries_.delivered += extent.rounds;
   deliveries_.defects += findings.defects;
@@ -178,7 +178,7 @@ void Checker::report_wrong(Round first, Round rounds, std::string_view fault) {
 }
 
 void Checker::record_delays(const Findings& findings) {
-  for (const Time due : findings.due) delays_.age.add(findings.arrived - due);
+  for (const auto& [age, rounds] : findings.ages) delays_.age.add(age, rounds);
   for (const auto& [segment, offset, lag] : findings.segments) {
     const Round rounds = segment.end - segment.begin;
     delays_.lag.add(lag, rounds);

@@ -24,7 +24,8 @@ struct Findings {
   /// For each shot that the batch touches: its true observables plus the predicted ones, over these rounds.
   std::vector<uint64_t> mistakes;
   std::vector<SegmentLag> segments;
-  std::vector<Time> due;  ///< By round, or empty if these rounds weren't awaited.
+  /// Each with the number of rounds that it stands for. Empty if these rounds weren't awaited.
+  std::vector<std::pair<Duration, Round>> ages;
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;
 };

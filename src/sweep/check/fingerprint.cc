@@ -8,9 +8,6 @@
 namespace seamgrid {
 namespace {
 
-/// Edges are looked up and hashed about this many at a time, within the first-level cache.
-constexpr size_t kEdgesAtOnce = 2048;
-
 Sites sites_from(const Device& device, Round round) {
   const uint32_t bits = device.edge_ends.detector_bits;
   return {static_cast<uint32_t>(round << bits), bits};
@@ -22,38 +19,70 @@ void check_exists(EdgeIndex edge, const RoundKind& kind) {
   if (edge >= kind.edges.size()) throw_no_edge(edge);
 }
 
-// These two take rounds of one kind.
-
-Fingerprint fingerprint_packed(const Device& device, uint32_t kind, Round first, RoundsView edges,
-                               std::span<uint64_t> observables, InstructionSet set) {
-  thread_local std::vector<uint32_t> scratch;
-  const std::span<const EdgeIndex> all = edges.all_items();
-  const auto* const table = array_in<uint32_t>(device.edge_ends.packed[kind]);
-  uint32_t* const words = room_in(scratch, all.size() + kLanes);
-#pragma GCC unroll 8
-  for (size_t i = 0; i < all.size(); ++i) words[i] = table[all[i]];
-  const Sites sites = sites_from(device, first);
-  uint32_t sum = 0;
-  const Fingerprint ends = SG_FOR_INSTRUCTION_SET(set, hash_edges)(words, edges.starts, sites, sum);
-  if (!observables.empty()) observables[0] ^= sum >> (2 * sites.detector_bits + 1);
-  return ends;
+/// Calls `visit(round, kind, shot)` for each round. Rounds and shots count from the first.
+void for_each_round(const Model& model, const Position& first, Round shot_length, RoundsView edges,
+                    const auto& visit) {
+  Round in_shot = first.round_in_shot;
+  for (size_t round = 0, shot = 0; round < edges.rounds(); ++round) {
+    const uint32_t kind = model.kind_index(in_shot, shot_length);
+    if (!edges[round].empty()) check_exists(edges[round].back(), model.kinds()[kind]);
+    visit(round, kind, shot);
+    if (++in_shot == shot_length) in_shot = 0, ++shot;
+  }
 }
 
-Fingerprint fingerprint_unpacked(const Device& device, uint32_t kind, Round first, RoundsView edges,
-                                 std::span<uint64_t> observables, InstructionSet set) {
+/// Returns the XOR of the words.
+uint32_t look_up(const Blob& packed, std::span<const EdgeIndex> edges, uint32_t* words) {
+  const auto* const table = array_in<uint32_t>(packed);
+  uint32_t sum = 0;
+#pragma GCC unroll 4
+  for (size_t i = 0; i < edges.size(); ++i) sum ^= words[i] = table[edges[i]];
+  return sum;
+}
+
+Fingerprint fingerprint_packed(const Device& device, const Position& first, Round shot_length,
+                               RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
+  thread_local std::vector<uint32_t> scratch;
+  uint32_t* const words = room_in(scratch, edges.starts.back());
+  const Sites sites = sites_from(device, first.round);
+  // Rounds of one kind and shot are looked up together.
+  struct {
+    size_t round = 0;
+    uint32_t kind = 0;
+    size_t shot = 0;
+  } run;
+  const auto end_run = [&](size_t end) {
+    const uint32_t sum =
+        look_up(device.edge_ends.packed[run.kind], edges.slice(run.round, end - run.round).all_items(),
+                words + edges.starts[run.round]);
+    if (!observables.empty()) observables[run.shot] ^= sum >> (2 * sites.detector_bits + 1);
+  };
+  for_each_round(device.model, first, shot_length, edges, [&](size_t round, uint32_t kind, size_t shot) {
+    if (kind == run.kind && shot == run.shot) return;
+    end_run(round);
+    run = {round, kind, shot};
+  });
+  end_run(edges.rounds());
+  edges.items = words;
+  return SG_FOR_INSTRUCTION_SET(set, hash_edges)(edges, sites);
+}
+
+Fingerprint fingerprint_unpacked(const Device& device, const Position& first, Round shot_length,
+                                 RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
   thread_local RoundLists ends;
   ends.clear();
   const Model& model = device.model;
-  for (size_t round = 0; round < edges.rounds(); ++round, ends.end_round()) {
+  for_each_round(model, first, shot_length, edges, [&](size_t round, uint32_t kind, size_t shot) {
     for (const EdgeIndex index : edges[round]) {
       const Edge& edge = model.kinds()[kind].edges[index];
       ends.items.push_back(edge.from);
       if (edge.far != Far::kBoundary) ends.items.push_back(device.edge_ends.far_end(edge));
-      for (size_t i = 0; i < observables.size(); ++i)
-        observables[i] ^= model.observables(edge.observables)[i];
+      const std::span<const uint64_t> flipped = model.observables(edge.observables);
+      for (size_t i = 0; i < flipped.size(); ++i) observables[shot * flipped.size() + i] ^= flipped[i];
     }
-  }
-  return fingerprint_defects(device, first, ends, set);
+    ends.end_round();
+  });
+  return fingerprint_defects(device, first.round, ends, set);
 }
 
 }  // namespace
@@ -64,22 +93,8 @@ Fingerprint fingerprint_defects(const Device& device, Round first, RoundsView de
 
 Fingerprint fingerprint_edges(const Device& device, const Position& first, Round shot_length,
                               RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
-  const Model& model = device.model;
-  const auto kind_of = [&](size_t round) {
-    return model.kind_index(first.round_in_shot + round, shot_length);
-  };
   const auto fingerprint = device.edge_ends.packed.empty() ? fingerprint_unpacked : fingerprint_packed;
-  Fingerprint sum = 0;
-  for (size_t begin = 0, end = 0; begin < edges.rounds(); begin = end) {
-    const uint32_t kind = kind_of(begin);
-    for (; end < edges.rounds() && kind_of(end) == kind &&
-           edges.starts[end] - edges.starts[begin] < kEdgesAtOnce;
-         ++end) {
-      if (!edges[end].empty()) check_exists(edges[end].back(), model.kinds()[kind]);
-    }
-    sum ^= fingerprint(device, kind, first.round + begin, edges.slice(begin, end - begin), observables, set);
-  }
-  return sum;
+  return fingerprint(device, first, shot_length, edges, observables, set);
 }
 
 Fingerprint fingerprint_carried(const Device& device, const Position& at, Round shot_length,

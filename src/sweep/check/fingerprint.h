@@ -16,8 +16,8 @@ using Fingerprint = uint64_t;
 Fingerprint fingerprint_defects(const Device& device, Round first, RoundsView defects,
                                 InstructionSet set = default_instruction_set());
 
-/// Of both ends of the edges of the rounds from `first` on, which are in one shot. Also flips their
-/// observables in `observables`. Throws `Error` if the model lacks a round's last edge.
+/// Of both ends of the edges of the rounds from `first` on. Also flips their observables in `observables`,
+/// which has words for each shot that they touch. Throws `Error` if the model lacks a round's last edge.
 Fingerprint fingerprint_edges(const Device& device, const Position& first, Round shot_length,
                               RoundsView edges, std::span<uint64_t> observables,
                               InstructionSet set = default_instruction_set());

@@ -46,6 +46,22 @@ TEST(Fingerprint, OfEdgesIsThatOfTheDefectsTheyCauseWhetherOrNotTheirEndsArePack
       EXPECT_EQ(flipped, observables);
       EXPECT_EQ(fingerprint_defects(device, first.round, defects, set), expected);
     }
+    // From the middle of a shot, through so many more that they are hashed in several stretches.
+    RoundLists many;
+    std::vector<uint64_t> by_shot;
+    Fingerprint sum = 0;
+    for (Round skipped = 2; many.items.size() < 10'000; skipped = 0) {
+      const RoundsView shot = RoundsView(edges).slice(skipped, length - skipped);
+      by_shot.resize(by_shot.size() + observables.size());
+      sum ^= fingerprint_edges(device, {2 + many.rounds(), 0, skipped}, length, shot,
+                               std::span(by_shot).last(observables.size()), InstructionSet::kPortable);
+      many.add_rounds(shot);
+    }
+    for (const InstructionSet set : supported_instruction_sets()) {
+      std::vector<uint64_t> flipped(by_shot.size());
+      EXPECT_EQ(fingerprint_edges(device, {2, 0, 2}, length, many, flipped, set), sum);
+      EXPECT_EQ(flipped, by_shot);
+    }
     const Fingerprint of_three =
         fingerprint_edges(device, first, length, RoundsView(edges).slice(0, 3), observables);
     EXPECT_EQ(of_three ^ fingerprint_carried(device, {first.round + 2, 7, 2}, length, edges[2]),

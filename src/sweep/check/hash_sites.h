@@ -15,10 +15,7 @@ struct Sites {
 
 SG_DECLARE_FOR_EACH_INSTRUCTION_SET(uint64_t hash_detectors(RoundsView detectors, Sites sites))
 
-/// Round r has the `EdgeEnds::packed` words from starts[r] - starts[0] on, and sixteen more can be read after
-/// the last. `all` gets the XOR of the words.
-SG_DECLARE_FOR_EACH_INSTRUCTION_SET(uint64_t hash_edges(const uint32_t* packed,
-                                                        std::span<const uint32_t> starts, Sites sites,
-                                                        uint32_t& all))
+/// The items are words of `EdgeEnds::packed`.
+SG_DECLARE_FOR_EACH_INSTRUCTION_SET(uint64_t hash_edges(RoundsView packed, Sites sites))
 
 }  // namespace seamgrid

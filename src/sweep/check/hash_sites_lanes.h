@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/scratch.h"
 #include "sweep/check/hash_sites.h"
 #include "sweep/check/site_hash.h"
 
@@ -31,38 +32,65 @@ struct HashSum {
   SG_INLINE uint64_t total() const { return xor_of_lanes(low) | uint64_t{xor_of_lanes(high)} << 32; }
 };
 
+/// Takes rounds off the front of `rest`, about as many as the first-level cache holds, and gives each of
+/// their items its round's first site. No loop over items then has to stop where a round does.
+struct Stretch {
+  std::span<const uint32_t> items;
+  const uint32_t* round_sites = nullptr;  ///< Some more can be read after the last.
+
+  SG_INLINE Stretch(RoundsView& rest, Sites& sites) {
+    constexpr size_t kItems = 2048;
+    constexpr size_t kAtOnce = 3 * kLanes;  // Most rounds take one step, whose end is then predicted.
+    thread_local std::vector<uint32_t> scratch;
+    const uint32_t* const starts = rest.starts.data();
+    uint32_t* const spread = room_in(scratch, rest.all_items().size() + kAtOnce);
+    const uint32_t first = starts[0];
+    const Vec step = 1U << sites.detector_bits;
+    Vec site = sites.first;
+    size_t round = 0;
+    for (size_t at = 0, rounds = rest.rounds(); round < rounds && at < kItems; site = site + step) {
+      const size_t end = starts[++round] - first;
+      do {
+#pragma GCC unroll 3
+        for (size_t i = 0; i < kAtOnce; i += kLanes) store(spread + at + i, site);
+        at += kAtOnce;
+      } while (at < end);
+      at = end;
+    }
+    items = rest.slice(0, round).all_items();
+    round_sites = spread;
+    rest = rest.slice(round, rest.rounds() - round);
+    sites.first += round << sites.detector_bits;
+  }
+};
+
 uint64_t hash_detectors(RoundsView detectors, Sites sites) {
   HashSum sum;
-  Vec round_site = sites.first;
-  for (size_t round = 0; round < detectors.rounds();
-       ++round, round_site = round_site + (1U << sites.detector_bits)) {
-    const size_t end = detectors.starts[round + 1];
-    for (size_t i = detectors.starts[round]; i < end; i += kLanes) {
-      const Mask live = first_lanes(end - i);
-      sum.add(load(detectors.items + i, live) + round_site, live);
+  while (detectors.rounds() != 0) {
+    const auto [items, round_sites] = Stretch(detectors, sites);
+    for (size_t i = 0; i < items.size(); i += kLanes) {
+      const Mask live = first_lanes(items.size() - i);
+      sum.add(load(&items[i], live) + load(round_sites + i), live);
     }
   }
   return sum.total();
 }
 
-uint64_t hash_edges(const uint32_t* packed, std::span<const uint32_t> starts, Sites sites, uint32_t& all) {
+uint64_t hash_edges(RoundsView packed, Sites sites) {
   const uint32_t bits = sites.detector_bits;
   HashSum sum;
-  Vec words = 0;
-  Vec round_site = sites.first;
-  for (size_t round = 0; round + 1 < starts.size(); ++round, round_site = round_site + (1U << bits)) {
-    const size_t end = starts[round + 1] - starts[0];
-    for (size_t i = starts[round] - starts[0]; i < end; i += kLanes) {
-      const Mask live = first_lanes(end - i);
-      const Vec word = load(packed + i);
+  while (packed.rounds() != 0) {
+    const auto [words, round_sites] = Stretch(packed, sites);
+    for (size_t i = 0; i < words.size(); i += kLanes) {
+      const Mask live = first_lanes(words.size() - i);
+      const Vec word = load(&words[i], live);
+      const Vec round_site = load(round_sites + i);
       const Vec from = word & ((1U << bits) - 1);
       const Vec to = (word >> bits) & ((2U << bits) - 1);
-      words = select(live, words ^ word, words);
       sum.add(from + round_site, live);
       sum.add(to + round_site, live & ~(from == to));
     }
   }
-  all = xor_of_lanes(words);
   return sum.total();
 }
 

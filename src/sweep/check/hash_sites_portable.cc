@@ -21,20 +21,16 @@ uint64_t hash_detectors(RoundsView detectors, Sites sites) {
   return sum;
 }
 
-uint64_t hash_edges(const uint32_t* packed, std::span<const uint32_t> starts, Sites sites, uint32_t& all) {
+uint64_t hash_edges(RoundsView packed, Sites sites) {
   const uint32_t bits = sites.detector_bits;
   uint64_t sum = 0;
-  uint32_t words = 0;
-  for (size_t round = 0; round + 1 < starts.size(); ++round, sites.first += 1U << bits) {
-    for (const uint32_t word :
-         std::span(packed + (starts[round] - starts[0]), starts[round + 1] - starts[round])) {
+  for (size_t round = 0; round < packed.rounds(); ++round, sites.first += 1U << bits) {
+    for (const uint32_t word : packed[round]) {
       const uint32_t from = word & ((1U << bits) - 1);
       const uint32_t to = (word >> bits) & ((2U << bits) - 1);
       sum ^= hash_of(sites.first + from) ^ (hash_of(sites.first + to) & -static_cast<uint64_t>(from != to));
-      words ^= word;
     }
   }
-  all = words;
   return sum;
 }
 

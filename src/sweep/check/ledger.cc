@@ -28,6 +28,10 @@ void add_parts(const Digest& digest, size_t first, size_t end, uint64_t shot, si
 Digest::Digest(const Device& device, const Extent& extent, const Sample& sample) {
   const Round core = device.model.windowing().core;
   const size_t words = observable_words(device.model);
+  const size_t most_parts = 2 + (core != 0 ? extent.rounds / core : 0) +
+                            (extent.shot_length != kEndless ? extent.rounds / extent.shot_length : 0);
+  parts.reserve(most_parts);
+  observables.reserve(most_parts * words);
   Round in_shot = extent.first.round_in_shot;
   for (uint32_t begin = 0, shot = 0; begin < extent.rounds; begin = parts.back().end) {
     Round rounds = extent.rounds - begin;
@@ -46,6 +50,11 @@ Digest::Digest(const Device& device, const Extent& extent, const Sample& sample)
     in_shot += rounds;
     if (in_shot == extent.shot_length) in_shot = 0, ++shot;
   }
+}
+
+Time LedgerPage::due(Round offset) const {
+  const Time made_at = std::ranges::upper_bound(made, offset, {}, &std::pair<Round, Time>::first)->second;
+  return clock != nullptr ? std::min(clock->due(first.round + offset), made_at) : made_at;
 }
 
 Ledger::Ledger(const StreamPlan& plan, Time run_start, Round kept_rounds)
@@ -72,13 +81,12 @@ std::optional<LedgerPage> Ledger::page(Round first, Round count, Round beyond) c
     page.shot_length = batches_.back()->extent.shot_length;
   }
   page.first = touched[0]->extent.at(first - touched[0]->extent.first.round);
-  page.due.reserve(count + beyond);
+  page.clock = clock_ ? &*clock_ : nullptr;
+  page.made.reserve(touched.size());
   for (const auto& batch : touched) {
     const Extent& extent = batch->extent;
     const Round begin = std::max(first, extent.first.round);
-    for (Round round = begin; round < std::min(end_of(batch), first + count + beyond); ++round) {
-      page.due.push_back(clock_ ? std::min(clock_->due(round), batch->made) : batch->made);
-    }
+    page.made.emplace_back(std::min(end_of(batch) - first, count + beyond), batch->made);
     if (begin < first + count)
       add_to_page(*batch, begin - extent.first.round, std::min(end_of(batch), first + count) - begin, page);
   }

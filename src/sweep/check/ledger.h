@@ -40,10 +40,16 @@ struct LedgerPage {
   uint64_t defects = 0;
   uint64_t shots = 0;                 ///< That they touch.
   std::vector<uint64_t> observables;  ///< `observable_words` for each of those, over these rounds.
-  /// By round, and on past these, since a correction depends on later ones.
-  std::vector<Time> due;
+  /// The end of each batch, counted from `first`, and when it was made. They go on past these rounds, since a
+  /// correction depends on later ones.
+  std::vector<std::pair<Round, Time>> made;
+  const RoundClock* clock = nullptr;  ///< The ledger's, if the stream has one.
   /// As the producer has it so far: an endless shot's is declared late.
   Round shot_length = kEndless;
+
+  Round timed_rounds() const { return made.back().first; }
+  /// Of one of those, counted from `first`.
+  Time due(Round offset) const;
 };
 
 /// The rounds that were offered and whose corrections have not been checked yet. Safe for any threads.
