@@ -19,13 +19,21 @@ void FrameQueue::push(ByteView frame) {
   end_frame(begin, shared_.size());
 }
 
+void FrameQueue::push_framed(const Blob& framed) {
+  constexpr size_t kLeastShared = 1024;  // A smaller one costs less to copy.
+  size_ += framed.size();
+  if (framed.size() >= kLeastShared) return shared_.push_back({open_.size(), framed});
+  open_.insert(open_.end(), framed.view().data(), framed.view().data() + framed.size());
+  if (open_.size() >= kPartBytes) close_open_part();
+}
+
 void FrameQueue::end_frame(size_t begin, size_t shared_before) {
   size_ += finish_frame(open_, begin, shared_, shared_before);
   if (open_.size() >= kPartBytes) close_open_part();
 }
 
 void FrameQueue::close_open_part() {
-  if (open_.empty()) return;
+  if (open_.empty() && shared_.empty()) return;
   // A buffer of the usual size is kept, since it is warm and may be mostly empty.
   const Blob own(open_.size() > 2 * kPartBytes ? std::exchange(open_, {}) : open_);
   size_t from = 0;

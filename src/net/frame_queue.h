@@ -22,6 +22,8 @@ class FrameQueue {
     pack(value, open_, shared_);
     end_frame(begin, shared_before);
   }
+  /// One frame with its length and checksum, which several queues may share.
+  void push_framed(const Blob& framed);
   /// Moves all of `other` to the end of this.
   void splice(FrameQueue& other);
 

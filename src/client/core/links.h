@@ -38,7 +38,7 @@ class Links {
     constexpr bool kMayBeDropped =
         std::is_same_v<Message, roundlog::Request> || std::is_same_v<Message, wire::Relay>;
     Node* const node = use(id);
-    if (node == nullptr || (kMayBeDropped && node->unsent() >= wire::kMaxQueuedLogBytes)) return;
+    if (node == nullptr || (kMayBeDropped && !node->takes_log())) return;
     node->outbox.push(message, priority);
     if constexpr (std::is_same_v<Message, wire::Subscribe>)
       node->rests_until = {};  // A hedge is late already.
@@ -90,6 +90,8 @@ class Links {
 
     size_t unsent() const { return outbox.size() + link.queued_bytes(); }
 
+    bool takes_log() const { return unsent() < wire::kMaxQueuedLogBytes; }
+
     SendQueue outbox;
     NodeLink link;
     std::optional<wire::Welcome> welcome;  ///< The last on its present connection.
@@ -101,6 +103,7 @@ class Links {
 
   /// Null if it is no member.
   Node* use(NodeId id);
+  void send_append(NodeId id, const roundlog::Request& request);
   bool is_down(NodeId id, Time now) const;
   wire::Hello hello_to(NodeId node) const;
   void set_members(const std::vector<Member>& members);
@@ -122,6 +125,7 @@ class Links {
   std::map<NodeId, Member> members_;
   std::set<NodeId> home_;
   std::map<NodeId, Node> nodes_;
+  AppendFrames append_frames_;
   bool was_welcomed_ = false;
   bool has_lost_link_ = false;  ///< Since the last tick.
   /// Of all nodes that ever had a link, since one may leave as it answers.

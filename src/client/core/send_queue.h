@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "protocol/frames.h"
+#include "client/core/append_frames.h"
 #include "protocol/node_link.h"
 
 namespace seamgrid {
@@ -22,9 +22,14 @@ class SendQueue {
   void push(const Message& message, Priority priority) {
     if (priority == Priority::kUrgent) return wire::encode<wire::ToNode>(message, urgent_);
     if constexpr (std::is_constructible_v<Waiting, Message>) {
-      if (!backlog_.empty() || rounds_.size() >= 2 * kPartBytes) return hold_back(message);
+      if (is_backed_up()) return hold_back(message);
     }
     wire::encode<wire::ToNode>(message, rounds_);
+  }
+
+  /// The same for an append, which goes behind rounds.
+  void push_append(const roundlog::Request& request, AppendFrames& frames) {
+    is_backed_up() ? hold_back(request) : rounds_.push_framed(frames.of(request));
   }
 
   /// About the bytes that it holds.
@@ -37,6 +42,7 @@ class SendQueue {
  private:
   using Waiting = std::variant<wire::Ping, roundlog::Request, wire::Relay>;
 
+  bool is_backed_up() const { return !backlog_.empty() || rounds_.size() >= 2 * kPartBytes; }
   void hold_back(Waiting message);
   void take_part();
 
