@@ -3,6 +3,8 @@
 #include <csignal>
 #include <future>
 
+#include "client/turn_period.h"
+
 namespace seamgrid {
 namespace {
 
@@ -11,9 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kLinger = 100ms;
 
 constexpr Duration kCountFor = 100ms;
-/// A turn writes to every connection, so with more of them the period is longer at the same load. With three,
-/// it is 1 ms at 8,000 batches a second each way. See journal/client.md.
-constexpr double kBatchesTimesLinksForMillisecond = 48'000;
 
 }  // namespace
 
@@ -22,7 +21,7 @@ ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wir
     : pace_(pace),
       network_(loop_.io(), std::move(tls)),
       core_(loop_, network_, cluster.nodes, hello, home),
-      clock_(kBatchesTimesLinksForMillisecond / double(core_.links().reachable().size())),
+      links_(core_.links().reachable().size()),
       clock_timer_(loop_.make_timer([this] { set_period(); })),
       thread_([this] {
         pthread_setname_np(pthread_self(), "seamgrid-client");
@@ -56,14 +55,16 @@ void ClientThread::run(const Loop::Task& task) {
 void ClientThread::count_batch() {
   if (pace_ == Pace::kPrompt) return;
   if (!std::exchange(counting_, true)) {
-    clock_.period(loop_.now());  // The count starts now.
+    counted_from_ = loop_.now();
     clock_timer_->set(loop_.now() + kCountFor);
   }
-  clock_.count_batch();
+  batches_++;
 }
 
 void ClientThread::set_period() {
-  const Duration period = clock_.period(loop_.now());
+  const double seconds = to_seconds(loop_.now() - std::exchange(counted_from_, loop_.now()));
+  const Duration period =
+      turn_period(static_cast<double>(std::exchange(batches_, 0)) / seconds, links_, core_.streams());
   loop_.set_least_period(period);
   counting_ = period != Duration();
   if (counting_) clock_timer_->set(loop_.now() + kCountFor);

@@ -5,7 +5,6 @@
 #include "client/change_signal.h"
 #include "client/core/client_core.h"
 #include "client/user_window.h"
-#include "runtime/turn_clock.h"
 #include "system/asio_loop.h"
 
 namespace seamgrid {
@@ -45,7 +44,9 @@ class ClientThread {
   ClientCore core_;
   ClientWindow window_;
   std::map<std::string, std::shared_ptr<UserWindow>> windows_;
-  TurnClock clock_;
+  const size_t links_;
+  uint64_t batches_ = 0;
+  Time counted_from_;
   const std::unique_ptr<Timer> clock_timer_;
   bool counting_ = false;  ///< The timer is set.
   std::thread thread_;

@@ -105,8 +105,7 @@ void ClientCore::end_turn() {
 }
 
 Duration ClientCore::longest_rest() const {
-  const auto streams = static_cast<int64_t>(std::max(producer_ends_.size(), consumer_ends_.size()));
-  return std::clamp((streams - 1) * kRestPerOtherStream, Duration(), longest_rest_);
+  return std::clamp((static_cast<int64_t>(streams()) - 1) * kRestPerOtherStream, Duration(), longest_rest_);
 }
 
 void ClientCore::stop_idling() {

@@ -28,6 +28,7 @@ class ClientCore {
   Requests& requests() { return requests_; }
   CatalogClient& catalog() { return catalog_; }
   ConsumerSet& consumers() { return consumers_; }
+  size_t streams() const { return std::max(producer_ends_.size(), consumer_ends_.size()); }
   void never_rest() { longest_rest_ = {}; }
 
   // For `StreamEnd`.
