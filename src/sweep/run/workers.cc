@@ -10,6 +10,7 @@
 #include <shared_mutex>
 #include <utility>
 
+#include "base/stall_log.h"
 #include "base/thread_rank.h"
 
 namespace seamgrid {
@@ -18,6 +19,8 @@ namespace {
 /// Each tick adds half of itself to a round's lag, twice. journal/sweep-threads.md has the cost of others.
 constexpr Duration kTick = std::chrono::microseconds(500);
 constexpr Duration kLate = std::chrono::milliseconds(3);
+/// A thread that is awake anyway calls for help sooner.
+constexpr Duration kBacklog = 2 * kTick;
 constexpr Duration kLateIfPrompt = std::chrono::microseconds(300);
 constexpr Time kNever = Time::max();
 
@@ -54,11 +57,11 @@ Workers::Workers(const char* name, size_t threads, Priority priority)
       threads_.emplace_back([this, &sleeper, name, priority] {
         pthread_setname_np(pthread_self(), name);
         if (priority == Priority::kLow) set_thread_rank(ThreadRank::kBackground);
-        if (priority == Priority::kPrompt) {
-          set_thread_rank(ThreadRank::kAnswers);
-          prctl(PR_SET_TIMERSLACK, 1UL);  // By default an alarm may be 50 us late.
-        }
-        work(sleeper);
+        if (priority <= Priority::kClocked) set_thread_rank(ThreadRank::kAnswers);
+        // By default an alarm may be 50 us late.
+        if (priority == Priority::kPrompt) prctl(PR_SET_TIMERSLACK, 1UL);
+        StallLog stalls = priority <= Priority::kClocked ? StallLog() : StallLog(Duration());
+        work(sleeper, stalls);
       });
     }
   } catch (const std::system_error&) {
@@ -100,7 +103,7 @@ void Workers::ring() {
   if (Sleeper* const sleeper = to_ring_.exchange(nullptr)) sleeper->ring();
 }
 
-void Workers::work(Sleeper& self) {
+void Workers::work(Sleeper& self, StallLog& stalls) {
   for (Lock lock(mutex_); !stopping_;) {
     look();
     const Time now = Clock::now();
@@ -113,11 +116,13 @@ void Workers::work(Sleeper& self) {
     tasks_.pop_back();
     // This task may take long, so the next must have a thread that will come for it.
     const bool needs_help =
-        !tasks_.empty() &&
-        (tasks_.front().due + late_ < now || next_look_.load() > std::max(tasks_.front().due, now) + tick_);
+        !tasks_.empty() && (tasks_.front().due + std::min(late_, kBacklog) < now ||
+                            next_look_.load() > std::max(tasks_.front().due, now) + tick_);
     lock.unlock();
     if (needs_help) ring();
+    stalls.begin(timed.due);
     run(std::move(timed));
+    stalls.end("a worker's task");
     lock.lock();
   }
 }

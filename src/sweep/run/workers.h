@@ -11,6 +11,8 @@
 
 namespace seamgrid {
 
+class StallLog;
+
 /// Threads that run tasks in the order that they fall due. Tasks must not throw.
 ///
 /// A wake-up costs more than a small task, so the pool turns on a clock: one thread wakes at each tick that
@@ -20,7 +22,8 @@ namespace seamgrid {
 class Workers {
  public:
   enum class Priority : uint8_t {
-    kPrompt,  ///< There are no ticks: each task has a wake-up at its own time.
+    kPrompt,   ///< There are no ticks: each task has a wake-up at its own time.
+    kClocked,  ///< Its threads get a core before those that compute.
     kNormal,
     kLow,
   };
@@ -56,7 +59,7 @@ class Workers {
   using Lock = std::unique_lock<SpinFirstMutex>;
 
   static void run(Timed timed);
-  void work(Sleeper& self);
+  void work(Sleeper& self, StallLog& stalls);
   void ring();
   // These need the lock.
   /// Tells posters when the pool will next look, and only then takes what they have posted. A poster does the
