@@ -33,8 +33,7 @@ Histogram::Histogram(const Summary& summary) : max_(summary.max_ns) {
   for (size_t i = 0; i < summary.steps.size(); ++i) {
     bucket += summary.steps[i];
     if (i >= summary.counts.size() || bucket > bucket_of(INT64_MAX)) throw Error("a histogram is malformed");
-    buckets_.resize(bucket + 1);
-    buckets_[bucket] += summary.counts[i];
+    add_to_spread(bucket, summary.counts[i]);
     count_ += summary.counts[i];
   }
 }
@@ -48,13 +47,9 @@ void Histogram::for_each(const auto& visit) const {
     if (i + 1 == sorted.size() || sorted[i + 1].bucket != sorted[i].bucket)
       visit(sorted[i].bucket, std::exchange(count, 0));
   }
-  // A branch on each bucket would be mispredicted all through the tails.
-  for (size_t first = 0; first < buckets_.size(); first += 64) {
-    uint64_t filled = 0;
-    for (size_t i = std::min(first + 64, buckets_.size()); i-- > first;)
-      filled = 2 * filled + (buckets_[i] != 0 ? 1 : 0);
-    for (; filled != 0; filled &= filled - 1) {
-      const size_t bucket = first + std::countr_zero(filled);
+  for (size_t word = 0; word < filled_.size(); ++word) {
+    for (uint64_t filled = filled_[word]; filled != 0; filled &= filled - 1) {
+      const size_t bucket = 64 * word + std::countr_zero(filled);
       visit(bucket, buckets_[bucket]);
     }
   }
@@ -89,8 +84,7 @@ void Histogram::add_to(size_t bucket, uint64_t count) {
   if (count == 0) return;
   if (few_.size() == kFew) spread();
   if (!buckets_.empty()) {
-    if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
-    buckets_[bucket] += count;
+    add_to_spread(bucket, count);
   } else if (!few_.empty() && few_.back().bucket == bucket) {
     few_.back().count += count;
   } else {
@@ -98,10 +92,18 @@ void Histogram::add_to(size_t bucket, uint64_t count) {
   }
 }
 
+void Histogram::add_to_spread(size_t bucket, uint64_t count) {
+  if (bucket >= buckets_.size()) {
+    filled_.resize(bucket / 64 + 1);
+    buckets_.reserve(64 * filled_.size());
+    buckets_.resize(64 * filled_.size());
+  }
+  buckets_[bucket] += count;
+  filled_[bucket / 64] |= uint64_t{count != 0} << bucket % 64;
+}
+
 void Histogram::spread() {
-  if (!buckets_.empty()) return;
-  buckets_.resize(few_.empty() ? 1 : std::ranges::max(few_, {}, &Count::bucket).bucket + 1);
-  for (const auto& [bucket, count] : std::exchange(few_, {})) buckets_[bucket] += count;
+  for (const auto& [bucket, count] : std::exchange(few_, {})) add_to_spread(bucket, count);
 }
 
 void Histogram::add(Duration delay, uint64_t count) {
@@ -113,9 +115,9 @@ void Histogram::add(Duration delay, uint64_t count) {
 
 void Histogram::add(const Histogram& other) {
   if (other.count_ != 0) spread();
-  buckets_.resize(std::max(buckets_.size(), other.buckets_.size()));
-  for (size_t i = 0; i < other.buckets_.size(); ++i) buckets_[i] += other.buckets_[i];
-  for (const auto& [bucket, count] : other.few_) add_to(bucket, count);
+  if (other.few_.empty())
+    other.for_each([this](size_t bucket, uint64_t count) { add_to_spread(bucket, count); });
+  for (const auto& [bucket, count] : other.few_) add_to_spread(bucket, count);
   count_ += other.count_;
   max_ = std::max(max_, other.max_);
 }

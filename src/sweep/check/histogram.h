@@ -42,6 +42,7 @@ class Histogram {
   };
 
   void add_to(size_t bucket, uint64_t count);
+  void add_to_spread(size_t bucket, uint64_t count);
   /// Moves `few_` to `buckets_`.
   void spread();
   /// Calls `visit(bucket, count)` for each that has a count, in order.
@@ -51,6 +52,7 @@ class Histogram {
   /// Invariant: one of these two is empty.
   std::vector<Count> few_;
   std::vector<uint64_t> buckets_;
+  std::vector<uint64_t> filled_;  ///< Invariant: a bit is set for each of `buckets_` that has a count.
   uint64_t count_ = 0;
   Duration max_{};
 };
