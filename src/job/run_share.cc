@@ -73,7 +73,10 @@ void RunShare::start(Time time) {
 
 void RunShare::let_go() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [index, held] : streams_) held->is_leaving = true;
+  for (const auto& [index, held] : streams_) {
+    held->is_leaving = true;
+    rests_.set(index, Time());
+  }
 }
 
 void RunShare::on_progress(const JobProgress& progress) {
@@ -184,28 +187,29 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
       stream.name, std::move(plan), checkers_points_[run_->places[index].point], origin, open, workers_);
   streams_[index]->baton = std::move(baton);
   set_leeways(Clock::now());
-  set_moving(*streams_[index]);
+  spells_[index] = {};
+  set_moving(index);
 }
 
 void RunShare::pass(uint32_t stream, Blob baton) {
   const std::lock_guard lock(mutex_);
   if (!streams_.contains(stream)) return void(passed_.emplace(stream, std::move(baton)));
   streams_.at(stream)->baton = std::move(baton);
-  set_moving(*streams_.at(stream));
+  set_moving(stream);
 }
 
 void RunShare::release(uint32_t stream) {
   const std::lock_guard lock(mutex_);
   if (!streams_.contains(stream)) return;
   streams_.at(stream)->is_released = true;
-  set_moving(*streams_.at(stream));
+  set_moving(stream);
 }
 
 Share::Look RunShare::look() {
   const Time now = Clock::now();
   const std::lock_guard lock(mutex_);
   Look look = std::exchange(untold_, {});
-  for (const auto& [index, held] : streams_) look.spells.emplace_hint(look.spells.end(), index, held->spell);
+  look.spells = spells_;
   for (const auto& [index, trouble] : troubles_) {
     if (now < trouble.until) look.resting.insert(index);
   }
@@ -245,25 +249,21 @@ void RunShare::tick() {
   const Time now = Clock::now();
   set_leeways(now);
   std::vector<std::pair<uint32_t, std::shared_ptr<Held>>> due;
-  for (const auto& [index, held] : streams_) {
-    if (now >= held->rests_until || held->is_leaving) due.emplace_back(index, held);
-  }
+  while (const std::optional<size_t> index = rests_.pop(now)) due.emplace_back(*index, streams_.at(*index));
   lock.unlock();
   for (const auto& [index, held] : due) tend(index, held);
   ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
 }
 
-void RunShare::set_moving(Held& held) {
-  held.is_moving = true;
+void RunShare::set_moving(uint32_t index) {
+  moving_.insert(index);
   if (!std::exchange(is_hurrying_, true)) ticker_.post([this] { hurry(); });
 }
 
 void RunShare::hurry() {
   std::unique_lock lock(mutex_);
   std::map<uint32_t, std::shared_ptr<Held>> moving;
-  for (const auto& [index, held] : streams_) {
-    if (held->is_moving) moving[index] = held;
-  }
+  for (const uint32_t index : moving_) moving[index] = streams_.at(index);
   is_hurrying_ = !moving.empty();
   lock.unlock();
   for (const auto& [index, held] : moving) tend(index, held);
@@ -281,7 +281,7 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   const auto [leeway, is_released, is_leaving] =
       std::tuple(held->leeway, std::exchange(held->is_released, false), held->is_leaving);
   if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
-  held->is_moving = false;
+  moving_.erase(index);
   const size_t streams = streams_.size();
   lock.unlock();
 
@@ -303,11 +303,13 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   pace_.backlog += pace.backlog - std::exchange(held->backlog, pace.backlog);
   pace_.lag = std::max(pace_.lag, pace.lag);
   if (stream.is_over()) return on_over(index, held);
-  if (stream.is_moving()) set_moving(*held);
-  held->rests_until =
-      stream.rests_until(Clock::now(), std::min(kRestPerStream * int64_t(streams), kLongestRest));
-  const Spell before = std::exchange(held->spell, stream.spell(Clock::now()));
-  if (held->spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
+  if (stream.is_moving()) set_moving(index);
+  const Time now = Clock::now();
+  const Duration longest_rest = std::min(kRestPerStream * int64_t(streams), kLongestRest);
+  rests_.set(index, held->is_leaving ? now : stream.rests_until(now, longest_rest));
+  const Spell spell = stream.spell(now);
+  const Spell before = std::exchange(spells_.at(index), spell);
+  if (spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
 }
 
 Blob RunShare::spare_baton(Held& held, size_t streams) {
@@ -335,6 +337,9 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
     trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
   }
   streams_.erase(index);
+  spells_.erase(index);
+  rests_.set(index, Time::max());
+  moving_.erase(index);
   if (!stream.has_started()) return;
   bid_timeouts_.erase(index);
   chores_.post([this, held] {

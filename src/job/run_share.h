@@ -4,6 +4,7 @@
 #include "job/run_devices.h"
 #include "job/share.h"
 #include "job/shared_threads.h"
+#include "runtime/alarms.h"
 #include "sweep/check/reference_sampler.h"
 
 namespace seamgrid {
@@ -49,14 +50,11 @@ class RunShare final : public Share {
     Time spared_at;  ///< `tending` guards it too, like the next.
     uint64_t spared_defects = 0;
     // The share's lock guards these.
-    Spell spell;
     Round backlog = 0;
-    Time rests_until;
     std::optional<Leeway> leeway;
     std::optional<Blob> baton;  ///< For `stream`, like the next two.
     bool is_released = false;
     bool is_leaving = false;
-    bool is_moving = true;
   };
 
   StreamPlan plan_of(uint32_t index) const;
@@ -67,7 +65,7 @@ class RunShare final : public Share {
   /// Empty unless one is due. `streams` is how many it has.
   static Blob spare_baton(Held& held, size_t streams);
   // These need the lock.
-  void set_moving(Held& held);
+  void set_moving(uint32_t index);
   /// Of the streams whose points have a `max_errors` to meet.
   void set_leeways(Time now);
   void count_own_errors(uint32_t index, uint64_t errors);
@@ -96,6 +94,10 @@ class RunShare final : public Share {
   StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<Held>> streams_;
+  // Invariant: these three have only streams of `streams_`, and the first has all.
+  std::map<uint32_t, Spell> spells_;
+  Alarms rests_;
+  std::set<uint32_t> moving_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
   std::map<uint32_t, Trouble> troubles_;
   std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.

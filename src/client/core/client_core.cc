@@ -39,16 +39,20 @@ StreamTable<StreamEnd>& ClientCore::table_of(const StreamEnd& stream) {
 
 void ClientCore::add(StreamEnd& stream) {
   table_of(stream).add(stream.id(), stream);
-  stream.alarm = alarms_.size();
-  alarms_.emplace_back(loop_.now(), &stream);
+  if (free_alarms_.empty()) {
+    free_alarms_.push_back(ends_.size());
+    ends_.emplace_back();
+  }
+  ends_[stream.alarm = free_alarms_.back()] = &stream;
+  free_alarms_.pop_back();
+  alarms_.set(stream.alarm, loop_.now());
   stop_idling();
 }
 
 void ClientCore::remove(StreamEnd& stream) {
   table_of(stream).remove(stream.id(), stream);
-  alarms_.back().second->alarm = stream.alarm;
-  alarms_[stream.alarm] = alarms_.back();
-  alarms_.pop_back();
+  alarms_.set(stream.alarm, Time::max());
+  ends_[free_alarms_.emplace_back(stream.alarm)] = nullptr;
   std::ranges::replace(touched_, &stream, nullptr);
 }
 
@@ -94,10 +98,7 @@ void ClientCore::end_turn() {
   const Time now = loop_.now();
   // NOLINTNEXTLINE(modernize-loop-convert): the list may grow meanwhile.
   for (size_t at = 0; at < touched_.size(); at++) {
-    if (StreamEnd* const stream = touched_[at]) {
-      const Time due = stream->end_turn(now);
-      alarms_[stream->alarm].first = due;
-    }
+    if (StreamEnd* const stream = touched_[at]) alarms_.set(stream->alarm, stream->end_turn(now));
   }
   touched_.clear();
   ending_turn_.reset();
@@ -117,14 +118,15 @@ void ClientCore::tick() {
   links_.tick(now);
   if (now >= next_slow_tick_) {
     next_slow_tick_ = now + kSlowTick;
-    const std::optional<std::string> rejection = links_.rejection();
-    for (const auto& [due, stream] : alarms_) {
-      if (rejection) stream->fail(*rejection);
-      if (due <= now) stream->tick(now);
+    if (const std::optional<std::string> rejection = links_.rejection()) {
+      for (StreamEnd* const stream : ends_) {
+        if (stream != nullptr) stream->fail(*rejection);
+      }
     }
+    while (const std::optional<size_t> alarm = alarms_.pop(now)) ends_[*alarm]->tick(now);
     consumers_.tick(now);
   }
-  idle_ = alarms_.empty() && requests_.empty();
+  idle_ = streams() == 0 && requests_.empty();
   timer_->set(now + (idle_ ? kIdleTick : consumers_.flowing(now) ? kFastTick : kSlowTick));
 }
 

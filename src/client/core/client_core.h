@@ -2,6 +2,7 @@
 
 #include "client/core/catalog_client.h"
 #include "client/core/consumer_set.h"
+#include "runtime/alarms.h"
 
 namespace seamgrid {
 
@@ -55,9 +56,9 @@ class ClientCore {
   StreamTable<StreamEnd> producer_ends_;
   StreamTable<StreamEnd> consumer_ends_;
   ConsumerSet consumers_{links_, producer_ends_};
-  /// Each end's next timeout, so that a tick touches only the ends that are due. Invariant: an end's `alarm`
-  /// is its index here.
-  std::vector<std::pair<Time, StreamEnd*>> alarms_;
+  std::vector<StreamEnd*> ends_;     ///< Invariant: an end's `alarm` is its index here.
+  std::vector<size_t> free_alarms_;  ///< The indexes at which that has none.
+  Alarms alarms_;                    ///< Each end's next timeout.
   std::vector<StreamEnd*> touched_;  ///< In this turn. Null for one that has gone since.
   /// Set while an end of turn is deferred. The task holds it weakly, in case this is destroyed first.
   std::shared_ptr<ClientCore*> ending_turn_;

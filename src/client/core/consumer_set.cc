@@ -73,7 +73,12 @@ void ConsumerSet::watch(ConsumerCore& consumer) {
 
 void ConsumerSet::tick(Time now) {
   if (now >= next_review_) review_watched(now);
-  if (now >= next_report_) report(now);
+  if (now >= next_report_ && !next_reporter_) {
+    next_report_ = now + kReportEvery;
+    next_reporter_ = 0;
+    reports_++;
+  }
+  if (next_reporter_) report(now);
 }
 
 void ConsumerSet::review_watched(Time now) {
@@ -91,12 +96,17 @@ void ConsumerSet::review_watched(Time now) {
 }
 
 void ConsumerSet::report(Time now) {
-  next_report_ = now + kReportEvery;
   std::map<NodeId, wire::Reading> reports;
   const size_t turns = std::clamp<size_t>(consumers_.size() / kQuietPerReport, 1, kMostTurns);
-  for (size_t turn = reports_++; const auto& [id, consumer] : consumers_) {
-    if (turn++ % turns == 0 || !consumer->is_quiet()) consumer->report(reports, now);
+  // It leaves only what the time that is left is for, so late ticks make no report rarer.
+  const auto may_wait = std::ssize(consumers_) * (next_report_ - kReviewEvery - now) / kReportEvery;
+  auto rest = consumers_.from(*next_reporter_);
+  for (size_t seen = 0; !rest.empty() && (seen < kQuietPerReport || std::ssize(rest) > may_wait); ++seen) {
+    ConsumerCore& consumer = *rest.front().object;
+    if ((reports_ + rest.size()) % turns == 0 || !consumer.is_quiet()) consumer.report(reports, now);
+    rest.advance(1);
   }
+  next_reporter_ = rest.empty() ? std::nullopt : std::optional(rest.front().id);
   for (const auto& [node, reading] : reports) {
     // Reports must not pile up for a node that has stopped.
     links_.view().is_down(node, now) ? links_.keep(node) : links_.send(node, reading);

@@ -52,6 +52,8 @@ class ConsumerSet {
   std::vector<StreamId> watched_;        ///< Invariant: it has each consumer whose `is_watched` is set.
   Time last_delivery_;
   Time next_report_;
+  /// Many consumers report over several ticks, by id. Nothing once all have.
+  std::optional<StreamId> next_reporter_;
   size_t reports_ = 0;
   Time next_review_;
 };

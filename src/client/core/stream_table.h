@@ -28,6 +28,8 @@ class StreamTable {
   /// Adding or removing any object ends the range's life.
   auto find(StreamId id) const { return std::ranges::equal_range(entries_, id, {}, &Entry::id); }
 
+  auto from(StreamId id) const { return std::ranges::subrange(find(id).begin(), entries_.end()); }
+
   size_t size() const { return entries_.size(); }
   bool empty() const { return entries_.empty(); }
   auto begin() const { return entries_.begin(); }
