@@ -112,12 +112,12 @@ TEST_F(CoreTest, ManyQuietConsumersTakeTurnsToReport) {
   std::map<StreamId, int> reports;
   for (const auto& [time, node, message] : cluster.received) {
     if (const auto* reading = std::get_if<wire::Reading>(&message)) {
-      EXPECT_EQ(reading->streams.size(), 200);
+      EXPECT_LE(reading->streams.size(), 40);
       for (const wire::Reading::Stream& each : reading->streams) reports[each.id]++;
     }
   }
   EXPECT_EQ(reports.size(), 1000);
-  for (const auto& [id, count] : reports) EXPECT_GE(count, 3);
+  for (const auto& [id, count] : reports) EXPECT_EQ(count, 4);
 }
 
 TEST_F(CoreTest, ADroppedRequestIsNotRepeatedOrAnswered) {
