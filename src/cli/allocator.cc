@@ -97,6 +97,16 @@ void share_warm_heap() {
   if (arena != 0) mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
 }
 
+void keep_freed_memory() {
+  if (mallctl == nullptr) return;
+  ssize_t decay_ms = 120'000;
+  // The arena of the one thread so far, and those to come.
+  for (const char* const name : {"arena.0.dirty_decay_ms", "arenas.dirty_decay_ms"})
+    mallctl(name, nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  bool is_on = true;
+  mallctl("background_thread", nullptr, nullptr, &is_on, sizeof is_on);
+}
+
 void warm_heap_once(size_t bytes) {
   if (mallctl == nullptr) return;
   // jemalloc keeps the addresses of a freed block, and hands them out next. Touching them only after its

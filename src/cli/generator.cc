@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "cli/allocator.h"
 #include "cli/command.h"
 #include "job/local_generator.h"
 
@@ -11,6 +12,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("setup", *setup)->required();
   return [setup]() -> int {
     std::signal(SIGPIPE, SIG_IGN);
+    keep_freed_memory();
     run_generator(*setup);
   };
 }
