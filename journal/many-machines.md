@@ -17,7 +17,7 @@ Nothing was wrong, missing or refused. Servers took 59 ns a defect and generator
 |---|---|---|---|---|---|
 | 16 / 96 | 13 / 60 | 2,357 | 2.5, 0.4, 2.8% | 858 | 2.1 s |
 
-- No thread is full. A machine's units take 1.8 cores, its generator 1.0, its node 0.8, and the tunnel and the disk's kernel threads 1.3.
+- No thread is full. A machine's units take 1.8 cores, its generator 1.0, its node 0.8, and the tunnel with the kernel's threads 1.3.
 - Streams went back to a machine that was still slowed, since another was late.
 - **Every thread waits for a core about as long as it runs, while three cores idle.**
 
@@ -52,3 +52,8 @@ of which one's host took 65%. These are medians over 15 to 19 seconds each, of t
 - **A spinning thread of the lowest rank on each core,** to keep cores from halting, made over half of all rounds late. The guess had been that waking a halted core was the cost.
 - Two more tests were wasted. In one the script died. In the other, three Zen 4 machines couldn't carry the load at all.
 - So the wall is CPU. With a rack lost and a machine slow, a cell's other three have 6.2 of 8 cores busy, and their hosts may take the rest.
+
+## With shedding, legs and ranks
+
+Question: a short cell can now shed streams, long windows are decoded as their rounds come, loops outweigh units, and generators cost less. How near do 25 machines come, over the whole 300 s?
+Shedding needs several cells, so five machines can't show it.
