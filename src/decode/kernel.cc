@@ -54,12 +54,16 @@ void check_fits_kernel(const KernelModel& model, Round shot_length) {
 }
 
 void check_fits_kernel(const Model& model, Round shot_length) {
-  // Building the tables holds up a producer's first batch. A window that padding makes larger still is
-  // refused by the unit that gets it.
-  constexpr uint64_t kPadding = 8;
+  // Building the tables holds up a producer's thread for a tenth of a second. A window that padding makes
+  // larger still is refused by the unit that gets it.
+  constexpr uint64_t kPadding = 3;
   const Windowing& windowing = model.windowing();
   const Round rounds = windowing.core == 0 ? shot_length : windowing.core + 2 * Round{windowing.buffer};
-  const uint64_t widest = std::ranges::max(model.kinds(), {}, &RoundKind::detectors).detectors;
+  uint64_t widest = 0;
+  for (const RoundKind& kind : model.kinds()) {
+    for (size_t part = 1; part < kind.part_starts.size(); part++)
+      widest = std::max<uint64_t>(widest, kind.part_starts[part] - kind.part_starts[part - 1]);
+  }
   if (rounds > kernel::kMaxPositions / kPadding / (widest + 1))
     check_fits_kernel(KernelModel(model), shot_length);
 }
