@@ -16,9 +16,11 @@ constexpr Duration kJobTarget = milliseconds(1);
 /// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
 constexpr Duration kReadAheadPerUnit = milliseconds(20);
 /// Streams that resume from their cursors come together, each with a second of work. So for this long a new
-/// one reads ahead only while less than this waits for each unit. journal/returns.md has the gain.
+/// one reads ahead only while less than this waits for each unit, or other streams have next to no load.
+/// journal/returns.md has the gain.
 constexpr Duration kNewStream = milliseconds(2000);
 constexpr Duration kShortQueue = milliseconds(3);
+constexpr double kNoLoad = 1e-4;
 /// Until a stream's first result its costs are a guess, which may be twenty times too low. So it gets only
 /// this much, or two jobs.
 constexpr Duration kWorkOnTrust = milliseconds(3);

@@ -23,13 +23,14 @@ bool may_be_prompt(const Task& task) {
   return !task.options().background && !task.has_overrun && task.attempts < kMostPromptAttempts;
 }
 
-/// The planner thinks of whole windows, and a leg is one short chain.
+/// The planner thinks of whole windows, and a leg is one short chain. Its scout can't be cut, so thinner
+/// slices would only wait.
 GridShape fit_to_leg(const GridShape& shape, const Task& task) {
   if (task.leg.is_whole()) return shape;
   const Job& job = std::get<Job>(task.work);
-  return {
-      1, 1,
-      std::clamp<uint32_t>((job.input_end - job.input.front().first) / kLeastBoxRounds, 1, shape.units())};
+  const Round window = job.segment(task.source->model->model().windowing(), 0).window.rounds();
+  const Round least = std::max<Round>(kLeastBoxRounds, task.leg.has_scout() ? window - task.leg.end : 0);
+  return {1, 1, std::clamp<uint32_t>((window - task.leg.begin) / least, 1, shape.units())};
 }
 
 /// Of a window that goes to a lender whole.
@@ -117,7 +118,7 @@ PoolLoad Scheduler::load_for(const Task& task, Time now) const {
   const double starved = starved_.units(now);
   return {.units = units,
           .busy = load(now),
-          .busy_with_others = std::max(load(now) - task.source->recent_work.units(now) / local_.count(), 0.0),
+          .busy_with_others = others_load(*task.source, now),
           // One more unit's worth, so that a stall on an idle pool is soon forgotten.
           .starved = starved / (starved + recent_work_.units(now) + 1),
           .wait = local_.backlog(Priority::kPrompt) / units};

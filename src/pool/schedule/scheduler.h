@@ -41,6 +41,9 @@ class Scheduler {
   uint32_t local_units() const { return local_.count(); }
   /// The share of the local units' time that prompt work has lately taken.
   double load(Time now) const { return recent_work_.units(now) / local_.count(); }
+  double others_load(const TaskSource& stream, Time now) const {
+    return std::max(load(now) - stream.recent_work.units(now) / local_.count(), 0.0);
+  }
   /// The prompt work that waits for each local unit.
   Duration queue() const { return local_.backlog(Priority::kPrompt) / local_.count(); }
   /// Whether work with a clock has waited for a prompt worker for longer than any box should take.

@@ -76,7 +76,10 @@ std::optional<LegPacer::Next> LegPacer::next(const Legs& legs, Round present, Ro
   const auto arriving_in = [&](Duration time) {
     return to_seconds(time) / to_seconds(now - *since_ + Duration(1)) * static_cast<double>(arrived_);
   };
-  const Duration time = std::min(from_seconds((length + scout) * round_seconds_), kLongBox);
+  // One unit has all of the scout, and if that is too long for a box, all of the leg.
+  const Duration cost = from_seconds((length + scout) * round_seconds_);
+  const Duration box = std::max(from_seconds(scout * round_seconds_), kLongBox);
+  const Duration time = box > kLongestBox ? cost : std::min(cost, box);
   const auto missing = static_cast<double>(rounds - present);
   const bool is_last_chance = missing - static_cast<double>(closing_rounds_.value_or(batch_rounds_)) <=
                               arriving_in(time + kLegMargin);

@@ -46,7 +46,9 @@ OrderedStream::~OrderedStream() {
 bool OrderedStream::wants_more() const {
   if (awaits_first_result()) return false;
   if (entries_.size() < 2) return true;
-  if (scheduler_.queue() > kShortQueue && loop_.now() < opened_ + kNewStream) return false;
+  if (scheduler_.queue() > kShortQueue && loop_.now() < opened_ + kNewStream &&
+      scheduler_.others_load(*source_, loop_.now()) > kNoLoad)
+    return false;
   const size_t units = scheduler_.units();
   return entries_.size() < 2 * units + 2 ||
          (entries_.size() < kMaxEntries && undelivered_ < kReadAheadPerUnit * units);

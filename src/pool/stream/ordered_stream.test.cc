@@ -44,5 +44,28 @@ TEST(OrderedStream, KeepsGiantsFromThePromptWorkersOnceTheFirstShowsItsCost) {
   EXPECT_EQ(units.orders_by_priority[Priority::kBulk], kShots - 2);
 }
 
+TEST(OrderedStream, ReadsAheadFromItsStartUnlessOthersNeedTheUnits) {
+  SimulatedUnits units(1);
+  Scheduler scheduler(units, LateWindows::kWait);
+  const auto model = std::make_shared<PoolModel>(std::make_shared<ModelStore>(),
+                                                 compile_model(surface_code_dem({.distance = 5}), "surface"));
+  const SimulatedLoop loop;
+  const auto shots_ahead = [&](uint64_t owner) {
+    OrderedStream stream(
+        loop, scheduler, [] {}, {model, {.owner = owner}}, [](const CorrectionBatch&) {});
+    Round shot = 0;
+    const auto feed = [&] {
+      stream.feed({{{8 * shot, shot, 0}, 8, 8}, Blob(Bytes(25'000))});  // A millisecond's worth.
+      shot++;
+    };
+    feed();
+    for (int step = 0; step < 100; step++) units.run(std::chrono::milliseconds(1), loop.now(), scheduler);
+    while (stream.wants_more()) feed();
+    return shot - 1;
+  };
+  EXPECT_GT(shots_ahead(0), 10);
+  EXPECT_LE(shots_ahead(1), 4);
+}
+
 }  // namespace
 }  // namespace seamgrid::pool
