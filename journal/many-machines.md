@@ -57,3 +57,13 @@ of which one's host took 65%. These are medians over 15 to 19 seconds each, of t
 
 Question: a short cell can now shed streams, long windows are decoded as their rounds come, loops outweigh units, and generators cost less. How near do 25 machines come, over the whole 300 s?
 Shedding needs several cells, so five machines can't show it.
+
+ec548a7a, one run with seed 7003, on Zen 5. Two machines were slowed from 60 to 200 s, and a rack was lost from 120 to 240. Nothing was wrong, missing or refused. Servers took 61 ns a defect, and generators 22.
+
+| Lag p50 / p99, ms | Acknowledgement | Streams over 50 ms | Late rounds: calm, two slow, the loss's first 10 s, its rest, the return's first 20 s | Moves | Longest gap |
+|---|---|---|---|---|---|
+| 18 / 72 | 15 / 48 | 1,932 | 0.13, 0.8, 7.7, 2.1, 3.2% | 1,330 | 1.5 s |
+
+- **Shunning made the shortage.** Besides the two slow machines, three others stood nearly empty, two of them with hosts that took only 3 to 5%. So 15 machines carried the load, at 6.5 of 8 cores.
+  There 1 to 4% of rounds are late, and at 5.6 cores 0.1%. Shedding only moved streams among equally full cells.
+- The network costs more than decoding. In calm, units took 41 cores in all, the tunnel and the kernel's threads 38, and our own threads that handle sockets 18.
