@@ -54,7 +54,8 @@ Unpacker::Head Unpacker::rare_head(uint8_t tag) {
 }
 
 bool Unpacker::take_nil() {
-  if (Unpacker(*this).head().kind != Kind::kNil) return false;
+  require(1);
+  if (*next_ != 0xc0) return false;
   next_++;
   return true;
 }

@@ -66,11 +66,24 @@ bool agrees(const Replica& replica, const Gossip& gossip) {
 
 }  // namespace
 
-void AntiEntropy::wake(StreamId stream, Watch& watch, Time due) {
+void AntiEntropy::wake(Watch& watch, Time due) {
   due -= due.time_since_epoch() % kTimerGrain;
   if (due >= watch.due) return;
-  timers_.erase({watch.due, stream});
-  timers_.emplace(watch.due = due, stream);
+  unset_timer(watch);
+  std::vector<Watch*>& list = timers_[watch.due = due];
+  watch.place = list.size();
+  list.push_back(&watch);
+}
+
+void AntiEntropy::unset_timer(Watch& watch) {
+  if (watch.due == Time::max()) return;
+  const auto found = timers_.find(std::exchange(watch.due, Time::max()));
+  std::vector<Watch*>& list = found->second;
+  SG_CHECK(list.at(watch.place) == &watch);
+  list.back()->place = watch.place;
+  list[watch.place] = list.back();
+  list.pop_back();
+  if (list.empty()) timers_.erase(found);
 }
 
 void AntiEntropy::on_change(StreamId stream) {
@@ -78,7 +91,7 @@ void AntiEntropy::on_change(StreamId stream) {
   watch.changed = true;
   watch.agreeing.clear();
   watch.idle_asks = 0;
-  wake(stream, watch, host_.now() + kInterval);
+  wake(watch, host_.now() + kInterval);
 }
 
 void AntiEntropy::on_new_placement(StreamId stream) {
@@ -86,6 +99,7 @@ void AntiEntropy::on_new_placement(StreamId stream) {
   const Time now = host_.now();
   watches_[stream] = std::make_unique<Watch>(Watch{.writer = {now, now},
                                                    .cursor_writer = {now, now},
+                                                   .stream = stream,
                                                    .last_gossip = now,
                                                    .watchful_until = now + kWatchfulFor});
   on_change(stream);
@@ -108,7 +122,7 @@ void AntiEntropy::announce(const Replica& replica, bool wants_reply) {
 
 void AntiEntropy::forget(StreamId stream) {
   coordinators_.erase(stream);
-  if (const Watch* const watch = pointer_in(watches_, stream)) timers_.erase({watch->due, stream});
+  if (Watch* const watch = pointer_in(watches_, stream)) unset_timer(*watch);
   watches_.erase(stream);
 }
 
@@ -118,7 +132,7 @@ void AntiEntropy::on_peer_return(NodeId node) {
     Watch& watch = *watches_.at(stream);
     watch.idle_asks = 0;
     watch.watchful_until = host_.now() + kWatchfulFor;
-    if (!contains(watch.agreeing, node)) wake(stream, watch, host_.now() + kInterval);
+    if (!contains(watch.agreeing, node)) wake(watch, host_.now() + kInterval);
   }
 }
 
@@ -253,11 +267,11 @@ void AntiEntropy::tick() {
   if (host_.turns_clients_away()) last_shut_ = now;
   size_t left = std::max(kAttendedInATick, watches_.size() / kTicksForAll);
   for (; left != 0 && !timers_.empty() && timers_.begin()->first <= now; left--) {
-    const auto [due, stream] = timers_.extract(timers_.begin()).value();
-    Watch& watch = *watches_.at(stream);
-    SG_CHECK(watch.due == due);
-    watch.due = Time::max();
-    attend(*store_.find(stream), watch, now);
+    const std::vector<Watch*>& list = timers_.begin()->second;
+    if (list.size() > 2) prefetch_object(list[list.size() - 3]);
+    Watch& watch = *list.back();
+    unset_timer(watch);
+    attend(*store_.find(watch.stream), watch, now);
   }
   for (auto at = coordinators_.begin(); at != coordinators_.end();) {
     auto& [until, writer, cursor_writer] = at->second;
@@ -275,7 +289,7 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   if (!placement.has(options_.self)) return;
   if (replica.standing != Standing::kVoter) {
     rejoin_.retry(replica);
-    return wake(replica.id, watch, now + kInterval);
+    return wake(watch, now + kInterval);
   }
   const bool busy = std::exchange(watch.changed, false);
   if (is_calm(replica, watch, now)) {
@@ -284,7 +298,7 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
                       now))
       speak(replica, watch, hearers(replica, watch), /*asks=*/false);
     const bool has_tail = replica.commit() < replica.end();
-    return wake(replica.id, watch, std::max(now + kInterval, has_tail ? now : next_batch_due(watch.pace)));
+    return wake(watch, std::max(now + kInterval, has_tail ? now : next_batch_due(watch.pace)));
   }
   if (!busy && replica.state_is_stale) store_.save_state(replica);
   report_move(replica, watch, now);
@@ -305,15 +319,15 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   const bool speaks =
       is_pressing || (asks ? now - watch.last_gossip >= rest
                            : is_new_period(replica.id, kBusyGossipInterval, watch.last_gossip, now));
-  if (unsettled && !speaks) return wake(replica.id, watch, now + kInterval);
+  if (unsettled && !speaks) return wake(watch, now + kInterval);
   const std::vector<NodeId> nodes = hearers(replica, watch);
   unsettled |= !nodes.empty();
   if (speaks) speak(replica, watch, nodes, asks);
   if (unsettled) {
-    wake(replica.id, watch, now + kInterval);
+    wake(watch, now + kInterval);
   } else if (replica.checkpoint_at(replica.end()).may_be_sealed()) {
     const Time seal_due = silent_since(replica, watch) + std::max(options_.seal_after, kSoonestSeal);
-    wake(replica.id, watch, std::max(now + kInterval, seal_due));
+    wake(watch, std::max(now + kInterval, seal_due));
   }
 }
 

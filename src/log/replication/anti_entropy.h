@@ -70,6 +70,8 @@ class AntiEntropy {
     std::optional<ClientId> writers_client;
     BatchPace pace;
     Heard cursor_writer;
+    StreamId stream = 0;
+    size_t place = 0;  ///< Among those that are due with it.
     Time last_gossip;
     Time watchful_until;  ///< Some replica has lately seemed to be out of an owner's reach.
     Time may_ask_for_placement;
@@ -89,7 +91,8 @@ class AntiEntropy {
     bool copy_cursor = false;
   };
 
-  void wake(StreamId stream, Watch& watch, Time due);
+  void wake(Watch& watch, Time due);
+  void unset_timer(Watch& watch);
   void attend(Replica& replica, Watch& watch, Time now);
   /// Whether the writer's batches come as usual, so that there is nothing to ask or to do.
   static bool is_calm(const Replica& replica, const Watch& watch, Time now);
@@ -118,7 +121,8 @@ class AntiEntropy {
   Rejoin& rejoin_;
   SendRequest send_;
   IdMap<std::unique_ptr<Watch>> watches_;
-  std::set<std::pair<Time, StreamId>> timers_;  ///< Invariant: one for each finite `Watch::due`.
+  /// Invariant: each watch with a finite `due` is there, at its `place`, and no list is empty.
+  std::map<Time, std::vector<Watch*>> timers_;
   std::map<StreamId, Coordinator> coordinators_;
   uint64_t coordinator_count_ = 0;
   Time last_tick_ = host_.now();

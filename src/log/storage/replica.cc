@@ -95,7 +95,8 @@ Summary Replica::full_summary() const {
 
 void Replica::prefetch_for_append() const {
   prefetch_object(votes.placement.replicas.data());
-  if (!slots_.empty()) prefetch_bytes(&slots_.back() + 1, sizeof(Slot));  // The next most often goes there.
+  // An append commits the last entry, and the next most often goes behind it.
+  if (!slots_.empty()) prefetch_bytes(&slots_.back(), 2 * sizeof(Slot));
 }
 
 void Replica::push(Slot slot) {
@@ -121,6 +122,11 @@ void Replica::trim_before(Round needed) {
   while (first() < commit() && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;
+    // A release drops many cold entries at once. A payload's count of owners lies just before it.
+    constexpr size_t kAhead = 4;
+    if (slots_.size() > 2 * kAhead) prefetch_object(&slots_[2 * kAhead]);
+    if (slots_.size() > kAhead && slots_[kAhead].payload)
+      prefetch_bytes(slots_[kAhead].payload->view().data(), 1);
     unreadable.erase(first());
     cost_before_start_ = slots_.front().cost_through;
     start_ = checkpoint_at(first() + 1);
