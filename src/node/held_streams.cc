@@ -94,7 +94,7 @@ HeldStream* HeldStreams::touch(StreamId id, Time now) {
   if (stream == nullptr) return nullptr;
   stream->last_used = now;
   stream->idle_visits = 0;
-  note_job_change(*stream);
+  note_job_change(*stream, HeldStream::News::kUsed);
   if (!stream->model) want_model(*stream, true);
   return stream;
 }
@@ -281,23 +281,26 @@ std::map<RunTag, double> HeldStreams::cores_by_run() const {
   return cores;
 }
 
-void HeldStreams::note_job_change(HeldStream& stream) {
-  if (stream.news != HeldStream::News::kGiven) return;
-  stream.news = HeldStream::News::kChanged;
-  job_changes_.push_back(stream.record.id);
+void HeldStreams::note_job_change(HeldStream& stream, HeldStream::News news) {
+  if (stream.news == HeldStream::News::kGiven) job_changes_.push_back(stream.record.id);
+  stream.news = std::min(stream.news, news);
 }
 
-std::vector<StreamId> HeldStreams::take_job_changes(size_t most) {
-  std::vector<StreamId> ids;
-  for (; !job_changes_.empty() && ids.size() < most; job_changes_.pop_front()) {
-    const auto found = streams_.find(ids.emplace_back(job_changes_.front()));
-    if (found != streams_.end() && found->second->record.job_run != 0 &&
-        std::exchange(found->second->news, HeldStream::News::kGiven) == HeldStream::News::kNew) {
-      SG_CHECK(new_job_streams_ != 0);
-      new_job_streams_--;
-    }
+std::vector<HeldStreams::JobChange> HeldStreams::take_job_changes(size_t most) {
+  constexpr size_t kAhead = 4;
+  std::vector<JobChange> changes;
+  for (; !job_changes_.empty() && changes.size() < most; job_changes_.pop_front()) {
+    if (job_changes_.size() > kAhead) prefetch_object(find(job_changes_[kAhead]));
+    JobChange& change = changes.emplace_back(JobChange{job_changes_.front()});
+    HeldStream* const stream = pointer_in(streams_, change.id);
+    if (stream == nullptr || stream->record.job_run == 0) continue;
+    const HeldStream::News news = std::exchange(stream->news, HeldStream::News::kGiven);
+    change.has_changed = news != HeldStream::News::kUsed;
+    if (news != HeldStream::News::kNew) continue;
+    SG_CHECK(new_job_streams_ != 0);
+    new_job_streams_--;
   }
-  return ids;
+  return changes;
 }
 
 void HeldStreams::add_to(NodeReport& report, std::span<const StreamId> ids) const {
@@ -324,6 +327,12 @@ std::vector<StreamId> HeldStreams::ids() const {
   ids.reserve(streams_.size());
   for (const auto& [id, stream] : streams_) ids.push_back(id);
   return ids;
+}
+
+size_t HeldStreams::count_in_use() const {
+  size_t count = 0;
+  for (const std::set<StreamId>& group : visited_) count += group.size();
+  return count;
 }
 
 void HeldStreams::want_model(HeldStream& stream, bool uses_it) {

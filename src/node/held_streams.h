@@ -53,7 +53,7 @@ struct HeldStream {
   WaitingLag waiting_lag;
   uint32_t microcores = 0;  ///< Its part of its user's, as of its last visit.
   /// Of a job's stream. Invariant: unless it is `kGiven`, its id waits for `take_job_changes`.
-  enum class News : uint8_t { kNew, kChanged, kGiven } news = News::kNew;
+  enum class News : uint8_t { kNew, kChanged, kUsed, kGiven } news = News::kNew;
 };
 
 /// The streams placed on a node: their models, and what each holds against its bounds.
@@ -114,10 +114,15 @@ class HeldStreams {
   /// Call it every 100 ms or so.
   void tick(Time now);
   std::vector<StreamId> ids() const;
+  size_t count_in_use() const;
   /// Those of them that are here.
   void add_to(NodeReport& report, std::span<const StreamId> ids) const;
+  struct JobChange {
+    StreamId id = 0;
+    bool has_changed = true;  ///< Or else it has only been used.
+  };
   /// Up to so many streams of jobs that have come, gone, changed or been used since it last gave them.
-  std::vector<StreamId> take_job_changes(size_t most);
+  std::vector<JobChange> take_job_changes(size_t most);
   /// Each at least once.
   bool has_given_all_job_streams() const { return new_job_streams_ == 0; }
   /// The cores are up to a second old.
@@ -133,7 +138,7 @@ class HeldStreams {
   uint64_t awaited_bytes(const std::string& user, const std::map<RunTag, uint64_t>& promised) const;
   double cores_of(const HeldStream& stream) const;
   void set_cores(HeldStream& stream, double cores);
-  void note_job_change(HeldStream& stream);
+  void note_job_change(HeldStream& stream, HeldStream::News news = HeldStream::News::kChanged);
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
   /// failure.

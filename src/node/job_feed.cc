@@ -16,7 +16,7 @@ JobFeed::JobFeed(Loop& loop, NodeId self, HeldStreams& streams, JobService& host
       sources_(std::move(sources)) {}
 
 void JobFeed::on_link() {
-  untold_from_ = 0;
+  untold_.reset();
   ticks_told_ = 0;
   link_ = port_.own() != nullptr ? std::make_shared<int>() : nullptr;
   if (!link_) return host_.on_link(nullptr);
@@ -39,7 +39,7 @@ void JobFeed::tick(Time now) {
 
 void JobFeed::take_changes() {
   std::vector<JobReplica> changed;
-  for (const StreamId id : streams_.take_job_changes(Policy::kMostStreamsPerTick)) {
+  for (const auto [id, has_changed] : streams_.take_job_changes(Policy::kMostStreamsPerTick)) {
     const HeldStream* const held = streams_.find(id);
     if (held == nullptr) {
       replicas_.erase(id);
@@ -50,21 +50,24 @@ void JobFeed::take_changes() {
     std::tie(news.run, news.index, news.id, news.committed, replica.used_at) = std::tie(
         held->record.job_run, held->record.job_stream, id, held->view.committed.round, held->last_used);
     news.is_cold = held->view.catching_up || held->model_bytes == 0;
-    const roundlog::SavedCursor cursor = sources_.cursor(id);
-    news.round = cursor.progress.position.round;
-    // Blobs never change, so one that is still held has the same bytes.
-    const Blob& state = cursor.state;
-    if (state.view().data() != replica.state.view().data() || state.size() != replica.state.size()) {
-      replica.state = state;
-      news.cursor = read_job_cursor(state, StreamSighting::Detail::kTally);
-      replica.tally_is_due = true;
-    }
     make_due(replica);
-    changed.push_back({{news.run, news.index, id, news.round, 0, {.rest = state}}, replica.used_at});
+    if (has_changed) read_cursor(replica);
+    changed.push_back({{news.run, news.index, id, news.round, 0, {.rest = replica.state}}, replica.used_at});
   }
   if (host_has_all_ && replicas_.empty()) return;
   host_has_all_ |= streams_.has_given_all_job_streams();
   host_.on_replicas(std::move(changed), host_has_all_);
+}
+
+void JobFeed::read_cursor(Replica& replica) const {
+  const roundlog::SavedCursor cursor = sources_.cursor(replica.news.id);
+  replica.news.round = cursor.progress.position.round;
+  // Blobs never change, so one that is still held has the same bytes.
+  const Blob& state = cursor.state;
+  if (state.view().data() == replica.state.view().data() && state.size() == replica.state.size()) return;
+  replica.state = state;
+  replica.news.cursor = read_job_cursor(state, StreamSighting::Detail::kTally);
+  replica.tally_is_due = true;
 }
 
 void JobFeed::make_due(Replica& replica) {
@@ -83,17 +86,21 @@ NodeNews JobFeed::next_news(Time now) {
     told.unused_ms = static_cast<uint32_t>(std::min<Duration>(now - replica.used_at, 24h) / 1ms);
     if (!std::exchange(replica.tally_is_due, false) && !with_tally) told.cursor.tally = {};
   };
-  if (untold_from_ && streams_.has_given_all_job_streams()) {
-    auto next = replicas_.lower_bound(*untold_from_);
-    for (; next != replicas_.end() && news.streams.size() < Policy::kMostStreamsPerTick; ++next)
-      tell(next->second, true);
-    untold_from_ = next != replicas_.end() ? std::optional(next->first) : std::nullopt;
+  if (!untold_ && streams_.has_given_all_job_streams()) {
+    untold_.emplace();
+    for (const auto& [id, replica] : replicas_) untold_->push_back(id);
+    std::ranges::sort(*untold_, std::greater());
+  }
+  for (; untold_ && !untold_->empty() && news.streams.size() < Policy::kMostStreamsPerTick;
+       untold_->pop_back()) {
+    if (const auto found = replicas_.find(untold_->back()); found != replicas_.end())
+      tell(found.value(), true);
   }
   for (; !due_.empty() && news.streams.size() < Policy::kMostStreamsPerTick; due_.pop_front()) {
     const auto found = replicas_.find(due_.front());
-    if (found != replicas_.end() && std::exchange(found->second.is_due, false)) tell(found->second, false);
+    if (found != replicas_.end() && std::exchange(found.value().is_due, false)) tell(found.value(), false);
   }
-  news.is_whole = !untold_from_;
+  news.is_whole = untold_ && untold_->empty();
   return news;
 }
 

@@ -47,6 +47,7 @@ class JobFeed {
 
   void on_link();
   void take_changes();
+  void read_cursor(Replica& replica) const;
   void make_due(Replica& replica);
   NodeNews next_news(Time now);
 
@@ -56,10 +57,10 @@ class JobFeed {
   JobService& host_;
   GeneratorPort port_;
   const Sources sources_;
-  std::map<StreamId, Replica> replicas_;
+  IdMap<Replica> replicas_;
   std::deque<StreamId> due_;  ///< Some may have gone since.
-  /// The generator's link has yet to be told of the replicas from this id on.
-  std::optional<StreamId> untold_from_;
+  /// Those of which the generator's link has yet to be told. Nothing until all are known. Some may have gone.
+  std::optional<std::vector<StreamId>> untold_;
   uint64_t ticks_told_ = 0;    ///< On that link.
   std::shared_ptr<int> link_;  ///< It lasts as long as that link.
   bool host_has_all_ = false;

@@ -338,21 +338,24 @@ class Node::State final : roundlog::Host {
     const PoolDemand load = pool_->load(now);
     gauge_.sample(load.busy, load.queue, log_.is_stalled(), now);
     if (refresh_wanted_) refresh_catalog();
-    if (ticks_ % (JobFeed::Policy::kTick / kTick) == 0) job_feed_.tick(now);
+    // Those that visit many streams fall on different ticks.
+    if (ticks_ % (JobFeed::Policy::kTick / kTick) == 2) job_feed_.tick(now);
     if (ticks_ % kTicksPerSlowTick == 0) {
       SocketThreads* const threads = machine_.threads_for_sockets();
       for (const auto& [id, session] : sessions_) session->tick(now, threads);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
-      if (turns_clients_away()) keep_temporary_streams(now);
-      streams_.tick(now);
-      machine_.set_least_period(turn_clock_.period(now));
+      machine_.set_least_period(turn_clock_.period(now, streams_.count_in_use()));
       note_longest_turn(now);
       moves_.review(now);
       inform_control_plane();
     }
+    if (ticks_ % kTicksPerSlowTick == 4) {
+      if (turns_clients_away()) keep_temporary_streams(now);
+      streams_.tick(now);
+    }
     if (ticks_ % kTicksPerReplacing == 0 && catalog_was_current_) replace_dead_nodes(now);
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
-    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_) clean_models();
+    if (ticks_ % kTicksPerCleaning == kTicksPerCleaning - 1 && catalog_was_current_) clean_models();
     timer_->set(loop_.now() + kTick);
   }
 

@@ -16,6 +16,8 @@ class TurnClock {
   static constexpr Duration kLongestPeriod = std::chrono::milliseconds(2);
   /// A shorter sleep costs as much as the wake-ups that it saves.
   static constexpr Duration kShortestPeriod = std::chrono::microseconds(200);
+  /// A batch may also wait for this share of the time between its stream's batches, if that saves a turn.
+  static constexpr double kShareOfGap = 0.02;
   static constexpr Duration kHurryLasts = std::chrono::seconds(3);
 
   /// At `batches_for_millisecond` a second, the period is 1 ms.
@@ -25,11 +27,14 @@ class TurnClock {
   /// There is no clock for a while, since a stream of low latency is using the loop.
   void hurry(Time now) { hurried_until_ = now + kHurryLasts; }
 
-  /// From the batches since the last call. Zero for no clock.
-  Duration period(Time now) {
+  /// From the batches since the last call, and the `streams` that are in use. Zero for no clock.
+  Duration period(Time now, size_t streams = 0) {
     const double rate =
         static_cast<double>(std::exchange(batches_, 0)) / to_seconds(now - std::exchange(since_, now));
-    const Duration period = from_seconds(1e-3 * rate / batches_for_millisecond_);
+    const double in_a_turn = kShareOfGap * static_cast<double>(streams);
+    const bool saves_turns = std::min(in_a_turn, rate * to_seconds(kLongestPeriod)) >= 2;
+    const Duration period =
+        from_seconds(std::max(1e-3 * rate / batches_for_millisecond_, saves_turns ? in_a_turn / rate : 0));
     return period < kShortestPeriod || now < hurried_until_ ? Duration() : std::min(period, kLongestPeriod);
   }
 

@@ -24,5 +24,17 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   EXPECT_EQ(period_at(16'000), 1ms);
 }
 
+TEST(TurnClock, SlowStreamsShareTurnsOnlyIfThereAreEnoughBatches) {
+  const auto period = [](int batches, size_t streams) {
+    TurnClock clock(16'000);
+    for (int batch = 0; batch < batches; batch++) clock.count_batch();
+    return clock.period(Time(1s), streams);
+  };
+  EXPECT_EQ(period(2000, 2000), 2ms);
+  EXPECT_EQ(period(2000, 20), 0ms);
+  EXPECT_EQ(period(500, 2000), 0ms);
+  EXPECT_EQ(period(0, 2000), 0ms);
+}
+
 }  // namespace
 }  // namespace seamgrid
