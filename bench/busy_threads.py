@@ -1,6 +1,8 @@
 """Runs a job on a new local cluster, and says how busy each kind of thread was, and whether the job held."""
 
 import argparse
+import os
+import signal
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
@@ -30,10 +32,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_flags(parser, scale=1)
     parser.add_argument("--seconds", type=float, default=20, help="that are measured")
+    parser.add_argument("--dead", type=int, default=0, help="nodes that are killed before the job")
     options = parser.parse_args()
 
     with local_jobs(options) as cluster:
         nodes = [node["pid"] for node in cluster.status()["nodes"]]
+        for _ in range(options.dead):
+            os.kill(nodes.pop(), signal.SIGKILL)
         job = cluster.submit("--seconds", WARM_UP_S + options.seconds + 1)
         time.sleep(max(0, cluster.await_start(job) + WARM_UP_S - time.time()))
         start, before = time.monotonic(), thread_times(nodes)
@@ -50,7 +55,9 @@ def main() -> None:
         *(f"{kind} {sum(of):.2f} ({max(of):.2f})" for kind, of in sorted(shares.items()) if sum(of) > 0.03),
         sep=", ",
     )
-    print(f"lag {report['lag_ms']['p50']} / {report['lag_ms']['p99']} ms")
+    print(
+        f"lag {report['lag_ms']['p50']} / {report['lag_ms']['p99']} ms, acknowledgements {report['ack_ms']}"
+    )
     holds.show("the job", holds.judge(report, []))
 
 
