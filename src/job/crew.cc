@@ -62,7 +62,7 @@ void Crew::on_down(NodeId node, Time now) {
   const auto found = peers_.find(node);
   if (found == peers_.end() || !found->second.vitals) return;
   Peer& peer = found->second;
-  peer = {.probation = next_probation(peer.probation, now - peer.back_at)};
+  peer = {.is_mate = peer.is_mate, .probation = next_probation(peer.probation, now - peer.back_at)};
 }
 
 double Crew::lateness_of(Duration delay, Duration prompt) {
@@ -98,7 +98,7 @@ void Crew::measure(const Sample& sample, Time now) {
                      record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
-    judge(*usual, take_census(now), sample.is_warm, now);
+    judge(*usual, take_census(now), sample, now);
     compare_speeds(sample, now);
   } else {
     majority_since_ = now;
@@ -174,22 +174,25 @@ Crew::Census Crew::take_census(Time now) const {
   return census;
 }
 
-void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time now) {
-  const bool has_room = others_have_room(usual, census, now);
-  const bool is_roomy = census.busy < Policy::kRoomy * census.fit;
+void Crew::judge(const Lateness& usual, const Census& census, const Sample& sample, Time now) {
   // Three of five may stall at once. A commit then waits for the quickest of them, and their own streams for
   // each.
-  const bool is_among_most = census.spare >= 1 && is_roomy && census.stalling >= census.spare &&
-                             lateness_.machine > Policy::kCalm.plus &&
+  const bool is_among_most = census.spare >= 1 && census.busy < Policy::kFull * census.fit &&
+                             census.stalling >= census.spare && lateness_.machine > Policy::kCalm.plus &&
                              lateness_.worst() > Policy::kKeepingUp &&
                              passes(lateness_, Policy::kLate, *usual_lateness(now, Rank::kBetter));
   const bool is_late = is_among_most || passes(lateness_, Policy::kLate, usual);
+  const bool is_far_behind = is_among_most || passes(lateness_, Policy::kFarBehind, usual);
+  is_only_full_ = (is_only_full_ || !is_late) && lateness_.machine < Policy::kLate.at(usual.machine) &&
+                  sample.work * (1 - Policy::kSlack) > even_share(sample.work, now);
+  const bool has_room = others_have_room(usual, census, now) && !is_only_full_;
   // Freed, it would get no streams and only lose its place.
   const bool stutters = is_late && lateness_.machine > Policy::kKeepingUp;
   (is_late ? late_until_ : late_since_) = now;
   if (health_ != Health::kShunned || (!stutters && is_freed(usual, census, now))) {
     if (health_ == Health::kShunned) freed_at_ = now;
-    const bool is_proven = now >= majority_since_ + Policy::kProving && (is_warm || health_ == Health::kFit);
+    const bool is_proven =
+        now >= majority_since_ + Policy::kProving && (sample.is_warm || health_ == Health::kFit);
     health_ = now < late_until_ + Policy::kPatience ? Health::kLate
               : is_proven                           ? Health::kFit
                                                     : Health::kProving;
@@ -199,12 +202,26 @@ void Crew::judge(const Lateness& usual, const Census& census, bool is_warm, Time
   const bool has_place = now >= late_since_ + 2 * Policy::kBeat && census.fit >= Policy::kFewest &&
                          2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
-  if (health_ == Health::kLate && has_place && has_room &&
-      (is_roomy || lateness_.worst() > Policy::kKeepingUp)) {
+  const bool is_worth_it = has_room && (is_far_behind || census.busy < Policy::kBusy * census.fit);
+  if (health_ == Health::kLate && has_place && is_worth_it) {
     health_ = Health::kShunned;
     probation_ = next_probation(probation_, probation_ + (now - freed_at_));
   }
-  is_to_blame_ = health_ == Health::kShunned || (is_late && has_room && usual.streams < Policy::kKeepingUp);
+  was_far_behind_ = health_ == Health::kShunned && (was_far_behind_ || is_far_behind);
+  is_to_blame_ =
+      health_ == Health::kShunned || (is_late && is_worth_it && usual.streams < Policy::kKeepingUp);
+
+  const bool is_wanted = census.busy >= Policy::kBusy * census.fit;
+  if (is_wanted && was_far_behind_) {
+    vigour_ = Policy::kLeastVigour;
+  } else if (is_wanted && is_late && has_room) {
+    vigour_ = std::max(vigour_ * fading(sample.gap, Policy::kVigourFalls), Policy::kLeastVigour);
+  } else {
+    vigour_ =
+        std::min(vigour_ / fading(sample.gap, usual.streams > Policy::kOverloaded ? Policy::kLatenessMemory
+                                                                                  : Policy::kVigourReturns),
+                 1.0);
+  }
 }
 
 bool Crew::others_have_room(const Lateness& usual, const Census& census, Time now) {
@@ -237,15 +254,19 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const bool is_needed = usual.streams > worse || is_extra;
   const bool gives_way =
       census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
-  const Duration to_serve = would_relapse ? Policy::kProbation.longest : probation_;
+  const bool is_missed = census.busy > Policy::kStrained * census.fit;
+  const Duration to_serve = is_missed ? (was_far_behind_ ? probation_ / Policy::kShortenedBy : Duration())
+                            : would_relapse ? Policy::kProbation.longest
+                                            : probation_;
   const bool has_served =
       now >= std::max(late_until_, majority_since_) + to_serve && !passes(lateness_, Policy::kCalm, usual);
   return is_needed || gives_way || has_served;
 }
 
 bool Crew::wants_room(Time now) const {
-  return health_ != Health::kShunned && is_busy() &&
-         (busy_ >= Policy::kRoomy || size_t(take_census(now).fit) < mates_);
+  const Census census = take_census(now);
+  const bool is_short = census.shunned != 0 || census.spare < static_cast<int>(mates_ / 2);
+  return busy_ >= (is_short ? Policy::kStrained : Policy::kFull);
 }
 
 double Crew::even_share(double own_work, Time now) const {

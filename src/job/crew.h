@@ -36,6 +36,7 @@ class Crew {
   struct Sample {
     Duration gap;        ///< Since the last tick.
     double streams = 0;  ///< The mean `lateness_of` their delays.
+    double work = 0;     ///< As in `Vitals`.
     NodeGauges node;
     bool is_warm = true;  ///< Its node has caught up, and has its models.
     bool counts = true;   ///< While no run has started, machines load models, and their delays say nothing.
@@ -47,7 +48,8 @@ class Crew {
   Health health() const { return health_; }
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
-  double capacity() const { return relative_speed_; }
+  double capacity() const { return vigour_ * relative_speed_; }
+  bool has_slow_units() const { return relative_speed_ < 1; }
   /// A machine that seems a little slow keeps its work, but takes no more.
   double capacity_to_take() const {
     return usual_speed_ > 0 ? std::min(capacity(), speed_ / usual_speed_) : capacity();
@@ -72,6 +74,7 @@ class Crew {
   bool has_slow_disk() const { return has_slow_disk_; }
   /// For a beat to that peer, but for `work` and `ready`.
   Vitals vitals_for(NodeId peer, Time now) const;
+  bool is_mate(NodeId peer) const { return peers_.at(peer).is_mate; }
   /// The time of its last beat.
   Time heard_at(NodeId peer) const { return peers_.at(peer).heard_at; }
   /// Null unless the peer's beats are coming.
@@ -95,7 +98,7 @@ class Crew {
   enum class Rank : uint8_t { kMedian, kBetter /* by one place */ };
 
   const Vitals* present_mate(NodeId peer, Time now) const {
-    return peers_.at(peer).is_mate ? present(peer, now) : nullptr;
+    return is_mate(peer) ? present(peer, now) : nullptr;
   }
   /// To the nearer half of the mates.
   Duration link_delay(Time now) const;
@@ -115,7 +118,7 @@ class Crew {
   };
   void compare_speeds(const Sample& sample, Time now);
   Census take_census(Time now) const;
-  void judge(const Lateness& usual, const Census& census, bool is_warm, Time now);
+  void judge(const Lateness& usual, const Census& census, const Sample& sample, Time now);
   bool all_are_needed(Time now) const { return now < all_needed_at_ + all_needed_for_; }
   /// Whether the others could take all of this machine's streams.
   bool others_have_room(const Lateness& usual, const Census& census, Time now);
@@ -130,6 +133,11 @@ class Crew {
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
   bool is_to_blame_ = false;
+  /// It has had more than its share since before it was late. Its streams would only make the next machine
+  /// late.
+  bool is_only_full_ = false;
+  bool was_far_behind_ = false;  ///< Since it was shunned, which it still is.
+  double vigour_ = 1;            ///< The part of the work that its speed suggests that it asks for.
   double jitter_ms_ = 0;
   Duration measured_for_{};
   double record_ = 0;    ///< Invariant: at least `lateness_.worst()`.

@@ -110,7 +110,8 @@ double HandOvers::work() const {
 }
 
 double HandOvers::most_load_elsewhere(double own_work) const {
-  return own_work / crew_.capacity() * (1 - (crew_.is_busy() ? Policy::kSlackWhenBusy : Policy::kSlack));
+  return own_work / crew_.capacity() *
+         (1 - (crew_.is_busy() || crew_.health() == Health::kLate ? Policy::kSlackWhenBusy : Policy::kSlack));
 }
 
 void HandOvers::offer(NodeId to, const StreamOffer& offer, Time now) {
@@ -174,6 +175,8 @@ void HandOvers::make_offers(Time now) {
     const double most_load = most_load_elsewhere(own) * (seeks_calm(*stream) ? 2 : 1);
     if (!must_go(*stream) && (is_risky || load_there >= most_load)) continue;
     const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
+    // Or it would take the turns of those that are fuller, and then be given their streams.
+    if (is_paced && crew_.is_mate(successor) && own <= crew_.even_share(own, now)) continue;
     const double most_work = most_load * crew_.present(successor, now)->capacity;
     offer(successor, {stream->record.id, is_paced ? std::optional(most_work) : std::nullopt}, now);
     offered[successor] += stream->work;

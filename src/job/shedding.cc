@@ -63,8 +63,14 @@ void Shedding::review(Time now) {
   next_request_ = now + Policy::kAskEvery - Policy::kTick;
   keep_promises(now);
   if (stand_ins_.empty() || streams_.held.empty()) return;
-  const NodeId stand_in = stand_ins_[requests_++ % stand_ins_.size()];
-  send_(stand_in, request_for(stand_in, now));
+  const NodeId stand_in = stand_ins_[++requests_ % stand_ins_.size()];
+  send_(stand_in, crew_.wants_room(now) ? request_for(stand_in, now) : RoomRequest());
+  const std::vector<NodeId>& home = cells_[cells_.index_of(self_)];
+  if (const NodeId mate = home[requests_ % home.size()]; mate != self_ && crew_.is_busy()) {
+    RoomRequest request = request_for(mate, now);
+    request.most_even_load = HUGE_VAL;
+    if (!request.choices.empty()) send_(mate, request);
+  }
 }
 
 void Shedding::keep_promises(Time now) {
@@ -86,32 +92,39 @@ void Shedding::keep_promises(Time now) {
   }
 }
 
-std::optional<ReplaceReplica> Shedding::move_of(const StreamRecord& stream, NodeId stand_in, Time now) const {
+std::optional<ReplaceReplica> Shedding::move_of(const StreamRecord& stream, NodeId newcomer, Time now) const {
   const std::vector<NodeId>& replicas = stream.replicas;
   const auto is_at_home = [&](NodeId node) { return cells_.index_of(node) == cells_.index_of(self_); };
-  if (!stream.moving_to.empty() || !std::ranges::all_of(replicas, is_at_home)) return std::nullopt;
+  const size_t at_home = std::ranges::count_if(replicas, is_at_home);
+  if (!stream.moving_to.empty() || stream.is_on(newcomer) || 2 * at_home <= replicas.size())
+    return std::nullopt;
   const auto is_here = [&](NodeId node) { return node == self_ || crew_.present(node, now) != nullptr; };
-  // The copy that is of least use goes, or else its own.
-  std::vector<NodeId> spent;
-  std::ranges::remove_copy_if(replicas, std::back_inserter(spent), is_here);
-  const size_t here = replicas.size() - spent.size();
-  spent.push_back(self_);
+  const size_t here = std::ranges::count_if(replicas, is_here);
+  std::vector<NodeId> spent;  // The copies that could go, the least useful first.
+  if (is_at_home(newcomer)) {
+    std::ranges::remove_copy_if(replicas, std::back_inserter(spent), is_at_home);
+  } else if (at_home == replicas.size()) {
+    std::ranges::remove_copy_if(replicas, std::back_inserter(spent), is_here);
+    spent.push_back(self_);
+  }
   const Topology& topology = cells_.topology();
   for (const NodeId leaving : spent) {
     if (stream.is_on(leaving) && 2 * (here - (is_here(leaving) ? 1 : 0)) > replicas.size() &&
-        topology.of(swapped(replicas, leaving, stand_in)) <= topology.of(replicas))
+        topology.of(swapped(replicas, leaving, newcomer)) <= topology.of(replicas))
       return ReplaceReplica{stream.id, stream.placement,  leaving,
-                            stand_in,  /*is_dead=*/false, /*sheds=*/true};
+                            newcomer,  /*is_dead=*/false, /*sheds=*/true};
   }
   return std::nullopt;
 }
 
-RoomRequest Shedding::request_for(NodeId stand_in, Time now) const {
-  if (!crew_.wants_room(now) || streams_.promised.size() >= PlacementPolicy::kMostMoves) return {};
+RoomRequest Shedding::request_for(NodeId newcomer, Time now) const {
+  if (crew_.health() == Health::kShunned || streams_.promised.size() >= PlacementPolicy::kMostMoves)
+    return {};
   const double work = hand_overs_.work();
-  RoomRequest request{.most_load = hand_overs_.most_load_elsewhere(work),
-                      .most_even_load = hand_overs_.most_load_elsewhere(crew_.even_share(work, now)),
-                      .usual_speed = crew_.usual_speed()};
+  RoomRequest request{
+      .most_load = hand_overs_.most_load_elsewhere(work),
+      .most_even_load = crew_.even_share(work, now) / crew_.capacity() * (1 - Policy::kSlackOfCells),
+      .usual_speed = crew_.usual_speed()};
   std::vector<KnownStream*> held = streams_.held;
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
   double most = HUGE_VAL;
@@ -120,7 +133,7 @@ RoomRequest Shedding::request_for(NodeId stand_in, Time now) const {
     if (stream->work < Policy::kLeastShareToShed * work) break;
     if (stream->work > most || record.expected_microcores == 0 ||
         stream->spell->stage != Spell::Stage::kFeeding || hand_overs_.is_leaving(record.id) ||
-        !move_of(record, stand_in, now))
+        !move_of(record, newcomer, now))
       continue;
     request.choices.push_back({record.id, record.job_run, stream->work});
     most = Policy::kChoiceStep * stream->work;

@@ -13,7 +13,9 @@ namespace seamgrid {
 /// counts it as its own from then on, so many that ask at once don't overfill it. The catalog gives it a
 /// replica, and `HandOvers` the stream.
 ///
-/// A stream is shed only while all its replicas are in one cell, so at most once.
+/// A stream is shed only while all its replicas are in one cell, so it has one stand-in at most. A machine of
+/// that cell that lacks a copy is asked in the same way, which gives work to one that returns after it was
+/// replaced.
 class Shedding {
  public:
   /// Asking twice does no harm.
@@ -37,9 +39,9 @@ class Shedding {
 
  private:
   /// Nothing if the stream would be more crowded, or would have to wait for its newcomer.
-  std::optional<ReplaceReplica> move_of(const StreamRecord& stream, NodeId stand_in, Time now) const;
+  std::optional<ReplaceReplica> move_of(const StreamRecord& stream, NodeId newcomer, Time now) const;
   void keep_promises(Time now);
-  RoomRequest request_for(NodeId stand_in, Time now) const;
+  RoomRequest request_for(NodeId newcomer, Time now) const;
 
   const NodeId self_;
   KnownStreams& streams_;

@@ -78,10 +78,28 @@ TEST_F(FiveCells, EvenOutALostRackAndTwoSlowMachinesAndTheirReturn) {
   for (NodeId id = 0; id < 5; ++id) start(id);
   machines[6].stopped_in_100_ms = machines[12].stopped_in_100_ms = {};
   takeovers = 0;
-  EXPECT_LT(fullest_after(30s), 1 + Policy::kSlack);
+  EXPECT_LT(fullest_after(30s), 1 / (1 - Policy::kSlack));
   EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), kMachines);
+  fullest_after(30s);  // Those that were slow ask for their whole share only by degrees.
   EXPECT_EQ(takeovers + moves_in(5s), 0);
   EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(FiveCells, GiveWorkToARackThatReturnsAfterItWasReplaced) {
+  for (NodeId id = 0; id < 5; ++id) kill(id);
+  fullest_after(2s);
+  for (StreamRecord& stream : streams) {
+    NodeId& lost = *std::ranges::min_element(stream.replicas);
+    lost = (*cells)[(cells->index_of(lost) + 1 + dice() % 4) % 5][1 + dice() % 4];
+  }
+  for (NodeId id = 0; id < kMachines; ++id) id < 5 ? start(id) : follow(id);
+  for (const StreamRecord& stream : streams) {
+    for (const NodeId id : stream.replicas) machines[id].takeover->on_replica(stream.id, {}, loop.now());
+  }
+  takeovers = 0;
+  EXPECT_LT(fullest_after(20s), 1 / (1 - Policy::kSlack));
+  for (NodeId id = 0; id < 5; ++id) EXPECT_GT(work_on(id), 0.75);
+  EXPECT_EQ(takeovers + moves_in(5s), 0);
 }
 
 TEST_F(FiveCells, ShedNothingWhileTheyHaveRoom) {

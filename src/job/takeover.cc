@@ -241,7 +241,7 @@ void Takeover::tick(Time now) {
   const Health before = crew_.health();
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
   const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
-  crew_.measure({gap, streams_lateness_, gauges_, is_warm, has_started}, now);
+  crew_.measure({gap, streams_lateness_, work_, gauges_, is_warm, has_started}, now);
   if (crew_.health() != before) spdlog::info("this machine is {}", crew_.describe(now));
   bool beats = now >= next_beat_;
   for (auto& [node, peer] : peers_) {
@@ -428,14 +428,14 @@ void Takeover::send_beats(Time now) {
     for (const NodeId node : replicas)
       beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
   }
-  const double work = hand_overs_.work();
+  work_ = hand_overs_.work();
   for (const auto& [node, peer] : peers_) {
     Beat& beat = beats[node];
     std::ranges::sort(beat.hold_ups, {}, &HoldUp::stream);
     std::tie(beat.claims_sum, beat.known_sum) = std::tie(peer.own_sum, peer.claims_sum);
     if (peer.beat.known_sum != peer.own_sum) beat.claims = peer.own_claims;
     beat.vitals = crew_.vitals_for(node, now);
-    beat.vitals.work = work;
+    beat.vitals.work = work_;
     beat.vitals.ready = ready_runs();
     send_(node, std::move(beat));
   }

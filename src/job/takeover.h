@@ -50,7 +50,9 @@ class Takeover {
   void tick(Time now);
 
   Health health() const { return crew_.health(); }
-  bool is_slow() const { return health() >= Health::kLate || crew_.has_slow_disk() || crew_.capacity() < 1; }
+  bool is_slow() const {
+    return health() >= Health::kLate || crew_.has_slow_disk() || crew_.has_slow_units();
+  }
 
  private:
   /// What this generator has seen of a stream. Times are by `awake`.
@@ -114,6 +116,7 @@ class Takeover {
   HandOvers hand_overs_{streams_, crew_, send_};
   Shedding shedding_;
   double streams_lateness_ = 0;  ///< At the last look.
+  double work_ = 0;              ///< At the last beat.
   NodeGauges gauges_;
 
   Time ticked_at_;

@@ -12,7 +12,7 @@ namespace seamgrid::toy {
 namespace {
 
 struct FiveMachines : testing::Test, Crews {
-  FiveMachines() : Crews(5, 100) {
+  FiveMachines() : Crews(5, 100, setting("SEAMGRID_FIRST_SEED", 1)) {
     run_for(20s);
     EXPECT_TRUE(are_all_served());
     EXPECT_EQ(takeovers, streams.size());
@@ -118,6 +118,15 @@ TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime)
   EXPECT_EQ(moves_in(30s), 0);
 }
 
+TEST_F(FiveMachines, AreAllFitAfterEachHasStartedAgain) {
+  for (NodeId id = 0; id < 5; ++id) {
+    kill(id);
+    start(id);
+    run_for(2 * Policy::kProving);
+    EXPECT_EQ(count(Health::kFit), 5);
+  }
+}
+
 TEST_F(FiveMachines, GiveItNothingUntilItsNodeIsWarm) {
   kill(2);
   run_for(1s);
@@ -199,21 +208,43 @@ TEST_F(FiveMachines, TryItNoMoreWhileItsWakeUpsAreDelayed) {
   EXPECT_GT(work_on(2), 0.75);
 }
 
-TEST_F(FiveMachines, ThatAreBusyShunASecondOnlyIfItIsFarBehind) {
-  for (Machine& machine : machines) machine.takeover->on_node({.busy = 0.35});
-  for (StreamRecord& stream : streams) stream.reserved_bytes = stream.job_stream % 7 == 0 ? 1000 : 100;
-  for (NodeId id = 0; id < 5; ++id) follow(id);
-  for (const NodeId id : {1, 2}) {
-    machines[id].delay = 22ms;
-    run_for(4s);
+/// Four have room for the work of five, and three are strained by it.
+struct BusyMachines : FiveMachines {
+  /// Machine 1 is late for a moment every five seconds, if it has streams. Returns its least work.
+  double least_work_with_hiccups(Duration time) {
+    double least = HUGE_VAL;
+    for (int step = 0; step < time / 100ms; ++step) {
+      for (Machine& machine : machines) {
+        if (machine.takeover) machine.takeover->on_node({.busy = 0.23 * work_on(machine.id)});
+      }
+      machines[1].delay = step % 50 >= 48 ? 45ms : 0ms;
+      run_for(100ms);
+      least = std::min(least, work_on(1));
+    }
+    return least;
   }
-  EXPECT_EQ(streams_on(1), 0);
-  EXPECT_GT(work_on(2), 0.5);
-  for (size_t large = 0; large < streams.size(); large += 7)
-    EXPECT_TRUE(owners[large] != 2 || large % 5 != 2) << "it keeps a large window of its own";
-  machines[2].delay = 40ms;
-  run_for(1s);
-  EXPECT_EQ(streams_on(2), 0);
+};
+
+TEST_F(BusyMachines, GiveOneWithHiccupsASmallerShareOnceItIsMissed) {
+  EXPECT_EQ(least_work_with_hiccups(90s), 0);
+  ASSERT_EQ(streams_on(1), 0);
+  kill(4);
+  least_work_with_hiccups(5s);
+  takeovers = hand_overs = 0;
+  EXPECT_GT(least_work_with_hiccups(120s), 0.5);
+  EXPECT_LT(work_on(1), 1);
+  EXPECT_LE(takeovers + hand_overs, streams.size());
+}
+
+TEST_F(BusyMachines, ShunOneThatStuttersAllTheSame) {
+  kill(4);
+  least_work_with_hiccups(2s);
+  machines[0].stopped_in_100_ms = 40ms;
+  least_work_with_hiccups(2s);
+  for (int look = 0; look < 10; ++look) {
+    EXPECT_EQ(streams_on(0), 0);
+    least_work_with_hiccups(5s);
+  }
 }
 
 TEST_F(FiveMachines, ShunBothOfTwoThatAreLate) {

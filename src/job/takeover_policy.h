@@ -80,16 +80,27 @@ struct TakeoverPolicy {
   static constexpr int kShortenedBy = 4;
   /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
   static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
-  /// Units take under half of a machine's CPU time, so one whose units are busier than this is nearly full.
-  /// The others are filled beyond it only for a machine that doesn't keep up, and only if they are a
-  /// majority.
-  static constexpr double kRoomy = 0.5;
   /// So many fit machines are always left.
   static constexpr int kFewest = 2;
   /// A node's speed is a mean over this time. It changes its share of the work once it is off by this factor.
   static constexpr Duration kSpeedMemory = Ms(8000);
   static constexpr double kSpeedStep = 1.3;
   static constexpr Duration kIdleSpeedMemory = Ms(30'000);
+
+  // Load, as the share of its units' time that a machine uses. They take under half of its CPU time, and
+  // lateness is steep in that.
+
+  /// A late machine is shunned if the fit ones stay below this. Otherwise it only asks for less work,
+  static constexpr double kBusy = 0.3;
+  static constexpr Duration kVigourFalls = Ms(10'000);
+  static constexpr Duration kVigourReturns = Ms(60'000);
+  static constexpr double kLeastVigour = 0.5;
+  /// unless it passes this.
+  static constexpr Bound kFarBehind{2, 0.2};
+  /// Beyond this they want it back as soon as it is calm, and shed streams to other cells.
+  static constexpr double kStrained = 0.34;
+  /// Less than a majority is never filled beyond this.
+  static constexpr double kFull = 0.5;
 
   // Steadiness: the mean delay of a generator's wake-ups, in ms, beside the steadiest machine's.
 
@@ -106,9 +117,7 @@ struct TakeoverPolicy {
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
   static constexpr double kSlack = 0.15;
-  /// Once its units are this busy, the fullest machine limits the load that all can hold, and the slack is
-  /// less.
-  static constexpr double kBusy = 0.3;
+  /// Once it is busy, the fullest machine limits the load that all can hold.
   static constexpr double kSlackWhenBusy = 0.06;
   /// A stream with less than this part of its machine's work is small.
   static constexpr double kSmallShare = 0.01;
@@ -138,11 +147,14 @@ struct TakeoverPolicy {
   /// For the catalog's change, the copy of the stream and its model, and the hand-over.
   static constexpr Duration kPromiseLifetime = Ms(20'000);
   /// A stream with less than this part of its machine's work isn't worth all that.
-  static constexpr double kLeastShareToShed = 0.005;
+  static constexpr double kLeastShareToShed = 0.015;
+  /// Cells are evened out less than machines, since each stand-in adds links.
+  static constexpr double kSlackOfCells = 0.1;
   /// Each stream that it names has at most this part of the last one's work.
   static constexpr double kChoiceStep = 0.75;
 
-  static_assert(kSlackWhenBusy < kSlack && kBusy < kRoomy && kOfferLifetime < kPromiseLifetime);
+  static_assert(kSlackWhenBusy < kSlack && kBusy < kStrained && kStrained < kFull &&
+                kLate.plus < kFarBehind.plus && kOfferLifetime < kPromiseLifetime);
   static_assert(2 * kClearOfWindow + kLongestDrain < kOfferLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");

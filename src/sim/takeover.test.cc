@@ -9,6 +9,7 @@ namespace seamgrid::simulator {
 namespace {
 
 constexpr Duration kHolds = 50ms;
+constexpr const char* kShed = "job's stream ended in another cell";
 
 /// A job on five machines that has settled. The streams' checkers judge every correction and cursor.
 struct Night {
@@ -177,41 +178,66 @@ TEST_F(GreyJob, NothingMovesWhenAllAreSlow) {
 }
 
 /// Unlike the stories, it gives machines the time to be shunned and to prove fit. `Job` checks the counts.
-TEST(GreyStories, EndWithAnUndisturbedRunsCounts) {
-  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
-  Counters moves;
-  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 4); ++seed) try {
-      constexpr std::array<std::pair<NodeId, uint32_t>, 4> kShapes{{{5, 0}, {3, 0}, {4, 0}, {6, 3}}};
-      const auto [nodes, replicas] = kShapes[seed % kShapes.size()];
-      Cluster cluster(seed,
-                      {.nodes = nodes, .replicas = replicas, .tracing = setting("SEAMGRID_TRACE", 0) != 0});
-      const size_t model = cluster.world.below(Shots::kModels);
-      Job job(cluster, {.streams = 2 * nodes,
-                        .clocked_shots = 2 * nodes * 3000 / Shots::of_model(model).length(),
-                        .unlogged = {.max_shots = 1},
-                        .stream = {.model = model, .batch_rounds = 20, .batch_period = 100ms}});
-      cluster.found();
-      job.submit();
-      cluster.world.run_for(3s);
-      std::deque<Client> no_clients;
-      Faults faults(cluster, no_clients, {});
-      for (int fault = 0; fault < 6; ++fault) {
-        faults.strike_slowly();
-        cluster.world.run_for(cluster.world.between(0s, 3s));
-      }
-      cluster.world.run_for(std::max(faults.calm_at() - cluster.world.now(), Duration()));
-      cluster.await_health();
-      faults.strike_for_good();
-      cluster.await(120s, "the job's end", [&] { return job.is_over(); });
-      for (const char* kind : {"job counted", "job's stream taken over", "job's stream handed over"})
-        moves[kind] += cluster.world.counters[kind];
-    } catch (const Violation& violation) {
-      ADD_FAILURE() << "seed " << seed << ", " << violation.what();
-    }
+void run_grey_story(uint64_t seed, ClusterOptions options, uint32_t streams, Counters& moves) try {
+  options.tracing = setting("SEAMGRID_TRACE", 0) != 0;
+  Cluster cluster(seed, options);
+  const size_t model = cluster.world.below(Shots::kModels);
+  Job job(cluster, {.streams = streams,
+                    .clocked_shots = streams * 3000 / Shots::of_model(model).length(),
+                    .unlogged = {.max_shots = 1},
+                    .stream = {.model = model, .batch_rounds = 20, .batch_period = 100ms}});
+  cluster.found();
+  job.submit();
+  cluster.world.run_for(3s);
+  std::deque<Client> no_clients;
+  Faults faults(cluster, no_clients, {});
+  for (int fault = 0; fault < 6; ++fault) {
+    faults.strike_slowly();
+    cluster.world.run_for(cluster.world.between(0s, 3s));
+  }
+  cluster.world.run_for(std::max(faults.calm_at() - cluster.world.now(), Duration()));
+  cluster.await_health();
+  faults.strike_for_good();
+  cluster.await(120s, "the job's end", [&] { return job.is_over(); });
+  for (const char* kind : {"job counted", "job's stream taken over", "job's stream handed over"})
+    moves[kind] += cluster.world.counters[kind];
+  if (!moves.contains(kShed)) return;
+  for (const Stream& stream : job.streams())
+    moves[kShed] += stream.generator.value() / options.replicas !=
+                            stream.checker.record().value().replicas.front() / options.replicas
+                        ? 1
+                        : 0;
+} catch (const Violation& violation) {
+  ADD_FAILURE() << "seed " << seed << ", " << violation.what();
+}
+
+void expect_each_to_occur(const Counters& moves) {
   for (const auto& [kind, count] : moves) {
     fmt::print("{:>10} {}\n", count, kind);
     EXPECT_GT(count, 0) << kind;
   }
+}
+
+TEST(GreyStories, EndWithAnUndisturbedRunsCounts) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  Counters moves;
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 4); ++seed) {
+    constexpr std::array<std::pair<NodeId, uint32_t>, 4> kShapes{{{5, 0}, {3, 0}, {4, 0}, {6, 3}}};
+    const auto [nodes, replicas] = kShapes[seed % kShapes.size()];
+    run_grey_story(seed, {.nodes = nodes, .replicas = replicas}, 2 * nodes, moves);
+  }
+  expect_each_to_occur(moves);
+}
+
+TEST(GreyStories, SoDoThoseOfBusyCells) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  Counters moves{{kShed, 0}};
+  for (uint64_t seed = first;
+       seed < first + setting("SEAMGRID_SEEDS", 1) || (moves[kShed] == 0 && seed < first + 50); ++seed)
+    run_grey_story(seed,
+                   {.nodes = 6, .replicas = 3, .units = {.count = 1, .per_defect = 0us, .per_round = 500us}},
+                   18, moves);
+  expect_each_to_occur(moves);
 }
 
 Duration worst_lag_beside_a_half_cut_machine(MoveBug bug) {
