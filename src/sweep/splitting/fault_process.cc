@@ -24,11 +24,13 @@ FaultProcess::FaultProcess(const FaultSpace& space) : table_of_(space.table_of) 
 
 FaultProcess::FaultProcess(const FaultSpace& space, const Faults& faults)
     : tables_(1), table_of_(space.rounds()) {
-  std::map<uint32_t, std::set<uint32_t>> by_round;
-  for (const Fault& fault : faults) by_round[fault.round].insert(fault.mechanism);
-  for (const auto& [round, listed] : by_round) {
-    table_of_[round] = tables_.size();
-    tables_.emplace_back(space, space.table_of[round], std::vector(listed.begin(), listed.end()));
+  std::vector<std::vector<uint32_t>> by_round(space.rounds());
+  for (const Fault& fault : faults) by_round[fault.round].push_back(fault.mechanism);
+  for (uint32_t round = 0; round < space.rounds(); ++round) {
+    // Rounds that share a table keep it in the cache.
+    if (tables_.back().origin != space.table_of[round] || tables_.back().mechanisms != by_round[round])
+      tables_.emplace_back(space, space.table_of[round], std::move(by_round[round]));
+    table_of_[round] = tables_.size() - 1;
   }
   add_up();
 }
@@ -67,9 +69,20 @@ bool FaultProcess::has(Fault fault) const {
 }
 
 Fault FaultProcess::draw(Dice& dice) const {
-  const uint32_t round = round_.draw(dice.word());
+  const uint64_t word = dice.word();  // Its lowest bits have no say in the round.
+  const uint32_t round = round_.draw(word);
   const Table& table = tables_[table_of_[round]];
-  return {round, table.mechanisms[table.place.draw(dice.word())], static_cast<uint32_t>(dice.word() >> 40)};
+  return {round, table.mechanisms[table.place.draw(dice.word())], static_cast<uint32_t>(word % (1 << 24))};
+}
+
+[[gnu::flatten]] void FaultProcess::draw(uint32_t count, uint8_t source, Dice& dice, Faults& faults) const {
+  faults.resize(faults.size() + count);
+  Dice local = dice;
+  for (Fault& fault : std::span(faults).last(count)) {
+    const Fault drawn = draw(local);
+    fault = {drawn.round, drawn.mechanism, drawn.rank, source};
+  }
+  dice = local;
 }
 
 }  // namespace seamgrid::splitting

@@ -11,7 +11,7 @@ namespace seamgrid::splitting {
 class FaultProcess {
  public:
   explicit FaultProcess(const FaultSpace& space);
-  /// The mechanisms of these faults, each in its own round.
+  /// The mechanisms of these faults, each in its own round. They must be sorted and distinct.
   FaultProcess(const FaultSpace& space, const Faults& faults);
 
   /// Those of its mechanisms that `keeps` wants. Tables are the space's, here and below.
@@ -27,6 +27,8 @@ class FaultProcess {
   bool has(Fault fault) const;
   /// A fault, in proportion to the rates. The mean must be above 0.
   Fault draw(Dice& dice) const;
+  /// Appends so many.
+  void draw(uint32_t count, uint8_t source, Dice& dice, Faults& faults) const;
 
  private:
   struct Table {

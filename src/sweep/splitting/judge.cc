@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "noise/bitmap.h"
 #include "noise/generator.h"
 
 namespace seamgrid::splitting {
@@ -19,7 +20,11 @@ Judge::Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std:
       gives_up_(std::move(gives_up)),
       words_(observable_words(tables.model())),
       together_(decoder_.shots_together(space.rounds())),
-      bitmap_((size_t{space.first_detector.back()} + space.device.target_span) / 64 + 1) {}
+      bitmap_((size_t{space.first_detector.back()} + Mechanisms::kUnusedPlaces) / 64 + 1),
+      listed_(size_t{space.first_detector.back()} + 64) {
+  for (uint32_t round = 0; round < space.rounds(); ++round)
+    flips_.push_back({space.of_round(round).flips.data(), space.first_detector[round]});
+}
 
 std::span<const uint8_t> Judge::failures(std::span<const Faults> shots) {
   failures_.clear();
@@ -57,20 +62,11 @@ void Judge::judge_together(std::span<const Faults> shots) {
   }
 }
 
-[[gnu::always_inline]] inline void Judge::flip(uint32_t round, const Mechanisms::Mechanism& mechanism,
-                                               std::span<uint64_t> observables) {
-  const uint32_t* const targets = space_.of_round(round).targets.data() + mechanism.first_target;
-  const uint32_t first = space_.first_detector[round];
-  const uint32_t count = mechanism.target_count;
-  uint64_t* const bitmap = bitmap_.data();
-  const auto flip_target = [&](uint32_t i) {
-    bitmap[(first + targets[i]) / 64] ^= uint64_t{i < count} << (first + targets[i]) % 64;
-  };
-  // A branch on the count would be mispredicted for every other fault.
-#pragma GCC unroll 4
-  for (uint32_t i = 0; i < kPlaces; ++i) flip_target(i);
-  for (uint32_t i = kPlaces; i < count; ++i) flip_target(i);
-  if ((mechanism.observable_sets[0] | mechanism.observable_sets[1]) == 0) return;
+void Judge::flip(uint32_t round, const Mechanisms::Mechanism& mechanism, std::span<uint64_t> observables) {
+  for (const uint32_t target : space_.of_round(round).targets_of(mechanism)) {
+    const uint32_t bit = space_.first_detector[round] + target;
+    bitmap_[bit / 64] ^= uint64_t{1} << bit % 64;
+  }
   for (const uint32_t set : mechanism.observable_sets) {
     for (size_t word = 0; word < words_; ++word) observables[word] ^= space_.device.observables(set)[word];
   }
@@ -81,7 +77,20 @@ void Judge::add_shot(const Faults& faults, std::span<uint64_t> observables) {
     for (const Mechanisms::Mechanism& usual : space_.of_round(round).usual) flip(round, usual, observables);
   }
   grouped_.clear();
+  const RoundFlips* const by_round = flips_.data();
+  uint64_t* const bitmap = bitmap_.data();
   for (const auto [round, number, rank, source] : faults) {
+    const auto [table, first] = by_round[round];
+    if (const Flips flips = table[number]; (flips & kPlaceTopBit) == 0) [[likely]] {
+      // A branch on the count would be mispredicted for every other fault.
+#pragma GCC unroll 4
+      for (uint32_t i = 0; i < kPlaces; ++i) {
+        const auto place = static_cast<uint16_t>(flips >> i * kPlaceBits);
+        const uint32_t bit = first + place % kPlaceTopBit;
+        bitmap[bit / 64] ^= uint64_t{place < kPlaceTopBit} << bit % 64;
+      }
+      continue;
+    }
     const Mechanisms::Mechanism& mechanism = space_.of_round(round).all[number];
     if (mechanism.group == 0) {
       flip(round, mechanism, observables);
@@ -99,18 +108,17 @@ void Judge::add_shot(const Faults& faults, std::span<uint64_t> observables) {
 }
 
 void Judge::list_defects() {
-  const size_t begin = defects_.items.size();
-  for (size_t i = 0; i < bitmap_.size(); ++i) {
-    for (uint64_t word = std::exchange(bitmap_[i], 0); word != 0; word &= word - 1)
-      defects_.items.push_back(64 * i + std::countr_zero(word));
-  }
-  auto next = defects_.items.begin() + static_cast<ptrdiff_t>(begin);
+  const auto list = SG_FOR_INSTRUCTION_SET(instructions_, list_rounds);
+  size_t count = 0;
   for (uint32_t round = 0; round < space_.rounds(); ++round) {
     const uint32_t first = space_.first_detector[round];
-    const uint32_t end = space_.first_detector[round + 1];
-    for (; next != defects_.items.end() && *next < end; ++next) *next -= first;
-    defects_.starts.push_back(next - defects_.items.begin());
+    const PlannedRound planned{.table = &space_.device.noise[space_.table_of[round]],
+                               .offset = static_cast<uint16_t>(first % 64)};
+    count += list({&planned, 1}, &bitmap_[first / 64], defects_.items.size() + count, &listed_[count],
+                  &defects_.starts.emplace_back());
   }
+  defects_.items.insert(defects_.items.end(), listed_.data(), listed_.data() + count);
+  std::ranges::fill(bitmap_, 0);
 }
 
 }  // namespace seamgrid::splitting

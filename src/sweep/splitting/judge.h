@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/lanes/instruction_set.h"
 #include "decode/shot_decoder.h"
 #include "sweep/splitting/fault_space.h"
 
@@ -26,6 +27,11 @@ class Judge {
   uint64_t decoded() const { return decoded_; }
 
  private:
+  struct RoundFlips {
+    const Flips* by_mechanism;
+    uint32_t first_detector;
+  };
+
   void judge_together(std::span<const Faults> shots);
   /// Appends the shot's rounds to `defects_`.
   void add_shot(const Faults& faults, std::span<uint64_t> observables);
@@ -37,9 +43,12 @@ class Judge {
   const std::function<bool()> gives_up_;
   const size_t words_;
   const size_t together_;
+  const InstructionSet instructions_ = default_instruction_set();
+  std::vector<RoundFlips> flips_;
   uint64_t decoded_ = 0;
 
-  std::vector<uint64_t> bitmap_;                  ///< By the shot's detector. Invariant: all 0 between shots.
+  std::vector<uint64_t> bitmap_;  ///< By the shot's detector. Invariant: all 0 between shots.
+  std::vector<uint32_t> listed_;
   std::vector<std::array<uint32_t, 4>> grouped_;  ///< Round, group, rank and mechanism.
   RoundLists defects_;
   std::vector<uint64_t> flipped_;

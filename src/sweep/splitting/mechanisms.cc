@@ -105,6 +105,17 @@ void add_frequent(const NoiseTable& table, uint32_t first, uint32_t end, uint32_
   }
 }
 
+Flips flips_of(const Mechanism& mechanism, std::span<const uint32_t> targets) {
+  if (mechanism.group != 0 || mechanism.observable_sets != std::array<uint32_t, 2>{} || targets.empty() ||
+      targets.size() > kPlaces || std::ranges::max(targets) >= kPlaceTopBit)
+    return kPlaceTopBit;
+  Flips flips = 0;
+  // Unused places in one word of a bitmap would wait for each other.
+  for (uint64_t i = 0; i < kPlaces; ++i)
+    flips |= (i < targets.size() ? targets[i] : kPlaceTopBit + 64 * i) << i * kPlaceBits;
+  return flips;
+}
+
 }  // namespace
 
 Mechanisms::Mechanisms(const NoiseTable& table) {
@@ -112,7 +123,7 @@ Mechanisms::Mechanisms(const NoiseTable& table) {
   uint32_t group = table.groups;
   for (uint32_t first = 0; const uint32_t end : table.frequent_ends)
     add_frequent(table, std::exchange(first, end), end, ++group, *this);
-  targets.resize(targets.size() + kPlaces);
+  for (const Mechanism& mechanism : all) flips.push_back(flips_of(mechanism, targets_of(mechanism)));
 }
 
 }  // namespace seamgrid::splitting

@@ -28,11 +28,14 @@ struct Mechanisms {
   }
 
   std::vector<Mechanism> all;
-  std::vector<double> rates;     ///< As in `all`.
+  std::vector<double> rates;  ///< As in `all`.
+  /// As in `all`, and far smaller. One is special unless it only flips its places, and is in no group.
+  /// Invariant: an unused place is below `kUnusedPlaces` but for its top bit.
+  std::vector<Flips> flips;
+  static constexpr uint32_t kUnusedPlaces = 64 * kPlaces;
   std::vector<Mechanism> usual;  ///< They happen in a round without faults.
   /// By how much the rates that are too small for the table's 64 bits may be off, in all.
   double rounding = 0;
-  /// Invariant: kPlaces of them can be read from any mechanism's first.
   std::vector<uint32_t> targets;
 };
 

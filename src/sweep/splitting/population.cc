@@ -40,11 +40,8 @@ Population::Population(const Mixture& mixture, Judge& judge, Dice& dice, double 
 }
 
 void Population::add_faults(std::span<const PoissonTable> counts, Faults& faults) {
-  for (size_t source = 0; source < counts.size(); ++source) {
-    const FaultProcess& process = *mixture_.heated[source].process;
-    for (uint32_t left = counts[source].draw(dice_.word()); left > 0; --left)
-      faults.emplace_back(process.draw(dice_)).source = source;
-  }
+  for (size_t source = 0; source < counts.size(); ++source)
+    mixture_.heated[source].process->draw(counts[source].draw(dice_.word()), source, dice_, faults);
 }
 
 void Population::remove_faults(std::span<const uint64_t> thresholds, Faults& faults) {
