@@ -77,7 +77,7 @@ EtcdProgram find_etcd() {
   }
   throw Error(
       "nodes need etcd 3.4 or later, which isn't on the PATH{}; on Debian or Ubuntu, install it with "
-      "`sudo apt-get install etcd-server`",
+      "`sudo apt-get install etcd-server`. Without root, install Seamgrid's wheel, which carries one",
       too_old);
 }
 

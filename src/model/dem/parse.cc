@@ -45,7 +45,8 @@ class Parser {
     if (scanner_.take('}')) return close_repeat();
     throw Error(
         "unknown instruction {}; expected error, detector, logical_observable, shift_detectors or repeat. If "
-        "this is a circuit, make its detector error model with `stim analyze_errors --decompose_errors`",
+        "this is a circuit, make its detector error model with `stim analyze_errors --decompose_errors "
+        "--fold_loops --approximate_disjoint_errors`",
         scanner_.upcoming());
   }
 
