@@ -203,3 +203,10 @@ def test_a_circuits_probabilities_keep_all_their_digits() -> None:
     circuit = modular_memory(distance=3, rounds=9, p_bulk=0.001) + stim.Circuit(f"X_ERROR({1 / 3!r}) 0") * 3
     assert stim.Circuit(str(circuit)) != circuit
     assert stim.Circuit(exact_text(circuit)) == circuit
+
+
+def test_a_refusal_names_the_task() -> None:
+    sound = stim.Circuit("X_ERROR(0.1) 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]\nDETECTOR rec[-1]")
+    tasks = [sinter.Task(circuit=circuit) for circuit in (sound, sound + sound[-1:] + sound[-1:])]
+    with pytest.raises(seamgrid.Error, match=r"tasks\[1\]: the circuit isn't graph-like"):
+        seamgrid.collect(tasks, max_shots=1)

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from seamgrid import _core
 from seamgrid._core import RULE_VERSION, RULES, Error
 from seamgrid._exact_text import exact_text
+from seamgrid._program import run_program
 
 # Tasks, or a workload's file.
 Work = Iterable[sinter.Task] | str | os.PathLike[str]
@@ -30,6 +31,17 @@ class Workload:
     metadata: dict[str, Any]
     # By the same, for the tasks that name no decoder: the task with that file, and its entry as a workload.
     open_tasks: dict[str, tuple[sinter.Task, str]] = field(default_factory=dict)
+    # By the name of each file that was written: what the caller knows it as.
+    origins: dict[str, str] = field(default_factory=dict)
+
+    def run(self, command: str, **flags: Any) -> str:
+        try:
+            return run_program(command, self.file, **flags)
+        except Error as error:
+            message = str(error)
+        for name, origin in sorted(self.origins.items(), reverse=True):  # A name may begin a longer one.
+            message = message.replace(str(self.file.with_name(name)), origin)
+        raise Error(message)
 
 
 def rule_of(decoder: str) -> str | None:
@@ -137,12 +149,14 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
         raise Error("there are no tasks")
     experiments = [_Experiment.of(task) for task in tasks]
     uses = Counter(experiment.name for experiment in set(experiments))
-    workload, lines = Workload(folder / "tasks.toml", {}), []
+    workload = Workload(folder / "tasks.toml", {})
+    lines: list[str] = []
     for task, experiment in zip(tasks, experiments, strict=True):
         # A point's noise depends on its file's name, so a file keeps the one that a workload would give it.
         is_named = experiment.name and experiment.name.isprintable() and uses[experiment.name] == 1
         name = experiment.name if is_named else experiment.own_name
         workload.metadata[name] = json.loads(experiment.metadata)
+        workload.origins[name] = f"tasks[{len(lines)}]"
         (folder / name).write_bytes(experiment.circuit)
         entry: dict[str, Any] = _entry(task, names, keys) | {
             "circuit": name,
@@ -152,6 +166,7 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
         }
         if experiment.dem is not None:
             entry["decoder_dem"] = f"{experiment.own_name}.dem"
+            workload.origins[entry["decoder_dem"]] = f"tasks[{len(lines)}].detector_error_model"
             (folder / entry["decoder_dem"]).write_text(experiment.dem, encoding="utf-8")
         values = (f"{key} = {_toml(value)}\n" for key, value in entry.items() if value is not None)
         lines.append("[[streams]]\n" + "".join(values))

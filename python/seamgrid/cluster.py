@@ -157,12 +157,14 @@ class Cluster(SavedOnLeaving):
         decoders: Iterable[str] | None = None,
         seconds: float | None = None,
         seed: int | None = None,
+        save_failures: int | None = None,
     ) -> "Job":
         """Hands the sweep of `seamgrid.collect` to the cluster, or with "splitting" that of `estimate`."""
         from seamgrid.sweeps import Job  # Streams needn't wait for sinter to load.
 
         keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
-        return Job._submit(self._file, tasks, seconds, seed, estimator=estimator, decoders=decoders, **keys)
+        flags = {"seconds": seconds, "seed": seed, "save_failures": save_failures}
+        return Job._submit(self._file, tasks, flags, estimator=estimator, decoders=decoders, **keys)
 
     def job(self, id: str) -> "Job":
         """One that was submitted earlier. Its results have the metadata that `stats.csv` would."""

@@ -1,7 +1,9 @@
 """Sweeps and jobs, on sinter's tasks or a workload."""
 
+import hashlib
 import json
 import os
+import shutil
 import tempfile
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -80,9 +82,27 @@ def _written(tasks: Work, **keys: Any) -> Iterator[tuple[Workload, Path]]:
         yield write_workload(tasks, Path(folder), **keys), Path(folder, "results")
 
 
+def _kept_in(out: Path, workload: Workload) -> Workload:
+    """Copies tasks' files to their results, where `seamgrid explain` will need them."""
+    if not workload.metadata:
+        return workload
+    digest = hashlib.sha256()
+    for file in sorted(workload.file.parent.iterdir()):
+        digest.update(file.read_bytes())
+    folder = out.absolute() / "tasks" / digest.hexdigest()[:16]
+    if not folder.exists():
+        try:
+            shutil.copytree(workload.file.parent, folder.with_suffix(".new"), dirs_exist_ok=True).rename(
+                folder
+            )
+        except OSError as error:
+            raise Error(f"can't keep the tasks in {out}: {error}") from None
+    return replace(workload, file=folder / workload.file.name)
+
+
 def _sweep(workload: Workload, out: Path, **options: Any) -> Any:
     """Returns the report."""
-    run_program("sweep", workload.file, out=out, **options)
+    workload.run("sweep", out=out, **options)
     report = json.loads((out / "report.json").read_bytes())
     if report["interrupted"]:
         warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
@@ -126,6 +146,7 @@ def collect(
     seconds: float | None = None,
     seed: int | None = None,
     out: str | os.PathLike[str] | None = None,
+    save_failures: int | None = None,
     print_progress: bool = False,
 ) -> list[sinter.TaskStats]:
     """Counts shots on all cores of this machine. Ctrl-C ends it early, with the counts so far.
@@ -138,9 +159,12 @@ def collect(
             that name no decoder. All get the same shots, and the first rule's errors decide when to stop.
         seconds: Stops all tasks after this long.
         out: Keeps the results in this directory, with their plots. Those that are there are extended.
+        save_failures: Keeps up to so many failed shots of each task in `out`.
     """
     names = [decoders] if isinstance(decoders, str) else list(decoders or ())
     others = _other_decoders(names, custom_decoders or {})
+    if save_failures and out is None:
+        raise Error("save_failures needs `out`, a directory for the shots")
     if others and out is not None:
         raise Error(f"`out` can't keep the counts of {min(others)}; leave one of the two out")
     keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
@@ -156,8 +180,9 @@ def collect(
             )
         results = spare if out is None else Path(out)
         report = _sweep(
-            workload,
+            workload if out is None else _kept_in(results, workload),
             results,
+            save_failures=save_failures,
             plots=out is not None,
             seconds=seconds,
             seed=seed,
@@ -190,7 +215,7 @@ def estimate(
     with _written(tasks, **keys) as (workload, spare):
         results = spare if out is None else Path(out)
         _sweep(
-            workload,
+            workload if out is None else _kept_in(results, workload),
             results,
             plots=out is not None,
             seconds=seconds,
@@ -212,11 +237,9 @@ class Job:
         return f"<seamgrid.Job {self.id}>"
 
     @staticmethod
-    def _submit(
-        cluster_file: Path, tasks: Work, seconds: float | None, seed: int | None, **keys: Any
-    ) -> "Job":
+    def _submit(cluster_file: Path, tasks: Work, flags: dict[str, Any], **keys: Any) -> "Job":
         with _written(tasks, **keys) as (workload, _):
-            printed = run_program("submit", workload.file, cluster=cluster_file, seconds=seconds, seed=seed)
+            printed = workload.run("submit", cluster=cluster_file, **flags)
         return Job(cluster_file, printed.split()[-1], workload.metadata)
 
     def _run(self, verb: str, **options: Any) -> str:

@@ -60,7 +60,7 @@ struct JobRun {
   std::map<std::string, uint32_t> streams;
   double cores = 0;  ///< What its clocks are expected to take.
   JobFile plan;
-  JobFile devices;  ///< Empty once it has ended.
+  JobFile devices;  ///< Empty once it has ended, unless it `keeps_devices`.
   JobFile curves;   ///< For the status page.
   JobFile result;   ///< Of all runs up to this one. Empty until it has ended, or if it never counted.
   // In Unix milliseconds, or 0 until then.
@@ -71,8 +71,9 @@ struct JobRun {
   std::string failure;
   RunRoom room;                   ///< The submitter's word, until its streams are created.
   std::optional<uint64_t> shots;  ///< In `result`. An earlier release doesn't say.
+  bool keeps_devices = false;     ///< So that its failed shots can be drawn again.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure, room, shots)
+            ended_ms, failure, room, shots, keeps_devices)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }

@@ -50,7 +50,7 @@ void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoo
 void end_run(JobRun& run, RunState state, int64_t time_ms) {
   run.state = state;
   run.ended_ms = time_ms;
-  run.devices = {};
+  if (!run.keeps_devices) run.devices = {};
 }
 
 struct JobPlanner {
@@ -90,8 +90,9 @@ struct JobPlanner {
       throw Error("user {} has {} jobs already; fetch and delete some", owner, kMostJobsOfAUser);
     if (bytes > limits_of(owner).model_bytes) {
       throw Error(
-          "the models of user {}'s unfinished jobs would take {} MiB, and the cluster allows {}; wait for "
-          "some, or raise the limit with `seamgrid user limit --model_mib`",
+          "the models of user {}'s unfinished jobs would take {} MiB, with those that keep failed shots, and "
+          "the cluster allows {}; wait for "
+          "or delete some, or raise the limit with `seamgrid user limit --model_mib`",
           owner, bytes >> 20, limits_of(owner).model_bytes >> 20);
     }
     const JobRecords& written = edit.written_jobs();
@@ -123,7 +124,8 @@ struct JobPlanner {
                         .devices = run.devices,
                         .curves = run.curves,
                         .submitted_ms = change.time_ms,
-                        .room = run.room});
+                        .room = run.room,
+                        .keeps_devices = run.keeps_devices});
     if (pack(job).size() > kMostRecordBytes)
       throw Error(
           "the job's runs would name too many users between them; split the workload, or submit another job");

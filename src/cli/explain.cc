@@ -5,6 +5,7 @@
 #include "sweep/failed_shot.h"
 #include "sweep/python.h"
 #include "sweep/results/drafts.h"
+#include "sweep/results/replay.h"
 #include "sweep/sweep.h"
 #include "sweep/unlogged.h"
 
@@ -15,7 +16,7 @@ constexpr const char* kExamples = R"(Example:
   seamgrid explain results --point 3fa2 --failure 2
       Draws the second shot that failed, of the point whose strong_id starts so.
 
-It counts the point's shots again up to that one, so it suits a job's fetched results too. See docs/sweeps.md.)";
+Unless a job has saved that shot, it counts the point's shots again up to it. See docs/sweeps.md.)";
 
 struct Arguments {
   Path results;
@@ -61,6 +62,19 @@ uint64_t number_of(const ShotSource& source, const Tally& counted, uint64_t fail
   return found.failed_shots.back().shot;
 }
 
+Path workload_of(const nlohmann::ordered_json& record, const Arguments& arguments) {
+  if (!record.contains("job") && record.value("on_cluster", true)) {
+    throw Error(
+        "run {} used --cluster or an earlier release, so its shots may have been those of streams; sweep "
+        "again",
+        record.at("run").dump());
+  }
+  if (!arguments.workload.empty()) return arguments.workload;
+  const Path source = record.at("source").get<std::string>();
+  return std::filesystem::exists(source) ? source
+                                         : arguments.results / record.at("workload").get<std::string>();
+}
+
 int run(const Arguments& arguments) {
   const Path& results = arguments.results;
   const Tallies tallies = StoredTallies(results / kTalliesFile).tallies();
@@ -73,19 +87,16 @@ int run(const Arguments& arguments) {
     const Tally counted = own.contains(identity.label()) ? own.at(identity.label()).counted : Tally();
     const uint64_t failure = arguments.failure - std::exchange(earlier, earlier + counted.errors);
     if (failure > counted.errors) continue;
-    if (!record.contains("job") && record.value("on_cluster", true))
-      throw Error(
-          "run {} used --cluster or an earlier release, so its shots may have been those of streams; sweep "
-          "again",
-          identity.number);
-    Path workload = arguments.workload;
-    if (workload.empty()) workload = record.at("source").get<std::string>();
-    if (arguments.workload.empty() && !std::filesystem::exists(workload))
-      workload = results / record.at("workload").get<std::string>();
     StatusLine status;
-    const ShotSource source = shots_of(entry_of(id, workload, status), identity);
+    const Replay replay = Replay::read(Replay::path_in(results, id, identity.number));
+    const bool is_saved = failure <= replay.shots.size();
+    const ShotSource source = !is_saved
+                                  ? shots_of(entry_of(id, workload_of(record, arguments), status), identity)
+                                  : replay.source(identity.noise_key(id, 0));
     const Path file = results / "failed_shots" / fmt::format("{:.16}-failure{}.json", id, arguments.failure);
-    const std::string shot = describe_shot(source, number_of(source, counted, failure, status)).dump();
+    const std::string shot = describe_shot(source, is_saved ? replay.shots[failure - 1]
+                                                            : number_of(source, counted, failure, status))
+                                 .dump();
     make_directories(file.parent_path());
     replace_result(file, shot + '\n');
     status.say("");

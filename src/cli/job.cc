@@ -31,6 +31,7 @@ struct Options {
   Path out;
   Path workload;
   WorkloadChanges changes;
+  FailureSaving failures;
 };
 
 void list(const Options& options, const Administration& cluster) {
@@ -112,7 +113,8 @@ void fetch(const Options& options, const Administration& cluster) {
 }
 
 void extend(const Options& options, const Administration& cluster) {
-  fmt::print("Extended job {}\n", submit_job(cluster, options.workload, options.changes, options.id));
+  fmt::print("Extended job {}\n",
+             submit_job(cluster, options.workload, options.changes, options.failures, options.id));
 }
 
 void erase(const Options& options, const Administration& cluster) {
@@ -147,8 +149,9 @@ Command::Action configure(CLI::App& app) {
   fetching->add_option("--out", options->out, "A directory with no results but this job's")
       ->required()
       ->type_name("DIR");
-  add_workload_flags(*add("extend", "Add another run, whose shots add to the job's", extend),
-                     options->workload, options->changes);
+  CLI::App* const extending = add("extend", "Add another run, whose shots add to the job's", extend);
+  add_workload_flags(*extending, options->workload, options->changes);
+  add_failure_flags(*extending, options->failures);
   add("delete", "Discard a job that has ended, and its results", erase);
   return verbs.action();
 }

@@ -10,11 +10,13 @@ struct Arguments {
   Path cluster_file;
   Path workload;
   WorkloadChanges changes;
+  FailureSaving failures;
 };
 
 Command::Action configure(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   add_workload_flags(app, arguments->workload, arguments->changes);
+  add_failure_flags(app, arguments->failures);
   add_cluster_flag(app, arguments->cluster_file);
   app.footer(
       "Example:\n"
@@ -22,8 +24,8 @@ Command::Action configure(CLI::App& app) {
       "It builds the models, hands the sweep to the cluster, and prints the job's id last. See "
       "docs/jobs.md.");
   return [arguments] {
-    const std::string id =
-        submit_job(Administration(arguments->cluster_file), arguments->workload, arguments->changes);
+    const std::string id = submit_job(Administration(arguments->cluster_file), arguments->workload,
+                                      arguments->changes, arguments->failures);
     fmt::print("Submitted job {}\n", id);
     return 0;
   };

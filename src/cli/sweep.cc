@@ -105,12 +105,7 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
   app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
   app.add_flag("--plots", sweep.plots, "--plots=false leaves out the plots and fits");
-  app.add_option("--save_failures", sweep.failures.per_point,
-                 "Saves up to N shots with logical errors for each point")
-      ->type_name("N")
-      ->check(CLI::Range(0, 1000000).description(""));
-  app.add_option("--failures_format", sweep.failures.format, "Stim's format for those shots")
-      ->capture_default_str();
+  add_failure_flags(app, sweep.failures);
   app.footer(kExamples);
   return [arguments] { return run(*arguments); };
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "control/status_json.h"
+#include "job/job_failures.h"
 #include "job/job_files.h"
 #include "job/policy.h"
 #include "sweep/results/display.h"
@@ -228,6 +229,13 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
         "an earlier fetch had more shots of some points than job {} has now, and {} keeps them. Fetch into "
         "another directory for the job's own counts",
         id, (path / "stats.csv").string());
+  }
+  // Last, since the counts matter more.
+  for (const JobRun& run : job.runs) {
+    if (!run.keeps_devices) continue;
+    if (const uint32_t number = job.number_of(run); number <= last)
+      fetch_failed_shots(run, read_plan(run, reader()),
+                         number == last ? report : results_now(job, run).report, reader(), path);
   }
   return report;
 }

@@ -87,6 +87,7 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
         (!run.has_ended() && device.model_piece >= run.devices.pieces.size()))
       throw Error("the job's plan is malformed");
   }
+  plan.check_failures();
   std::map<std::string, uint64_t> streams;
   for (const JobPlan::Entry& stored : plan.entries) {
     const StreamEntry& entry = stored.entry;
@@ -124,8 +125,23 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
+  if (failures.per_point != 0) return ClusterVersion::k4;
   const auto is_new = [](const Entry& stored) { return suits_no_stream(stored.entry); };
   return std::ranges::any_of(entries, is_new) ? ClusterVersion::k3 : ClusterVersion::k2;
+}
+
+void JobPlan::check_failures() const {
+  if (failures.per_point == 0) return;
+  failures.sample_format();
+  std::set<std::string> counted;
+  for (const Entry& stored : entries) {
+    if (stored.unlogged && stored.entry.estimator != Estimator::kSplitting) counted.insert(stored.strong_id);
+  }
+  if (counted.empty())
+    throw Error("a job saves failed shots only of counted points without a clock; use `seamgrid sweep`");
+  if (const size_t most = kMostFailedShotsOfARun / counted.size(); failures.per_point > most)
+    throw Error("a job's run saves {} failed shots in all, so --save_failures may be at most {} here",
+                kMostFailedShotsOfARun, most);
 }
 
 std::set<Round> JobPlan::shot_lengths(size_t device) const {
@@ -232,6 +248,7 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
     if (stored.unlogged) {
       point.shots = shots_of(entry, identity);
       point.device = stored.device;
+      point.kept_failed_shots = plan.failures.per_point;
       point.shot_work = stored.shot_work;
       point.user = stored.entry.user.empty() ? owner : stored.entry.user;
     } else {

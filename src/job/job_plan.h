@@ -11,6 +11,9 @@ namespace seamgrid {
 /// that fixed those. It doesn't follow the program's version, so jobs count on through an upgrade.
 constexpr std::string_view kJobFormat = "0.2.0";
 
+/// Of all the points of a run. Their numbers travel with its progress.
+constexpr size_t kMostFailedShotsOfARun = 10000;
+
 /// What one stream of an entry takes of a node.
 struct StreamSizes {
   uint64_t reserved_bytes = 0;  ///< See `StreamRecord`, for the next too.
@@ -60,7 +63,8 @@ struct JobPlan {
   /// By entry, so that streams can be placed before any node has their models. Whoever loads a device checks
   /// them. Earlier releases give none.
   std::vector<StreamSizes> sizes;
-  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes)
+  FailureSaving failures;  ///< Of its unlogged points.
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures)
 
   /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
   /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark
@@ -72,6 +76,9 @@ struct JobPlan {
 
   /// The version that the plan is stored at. Older programs would ignore some of its keys, so they refuse it.
   ClusterVersion needs() const;
+
+  /// Throws `Error` if it can't keep so many.
+  void check_failures() const;
 
   std::set<Round> shot_lengths(size_t device) const;
   /// What `sizes` should be.
@@ -111,6 +118,7 @@ struct PlannedRun {
     double shot_work = 0;
     std::string user;
     std::optional<SplitPrefix> split;  ///< If it is split: its earlier runs, and when it is done.
+    size_t kept_failed_shots = 0;
   };
   struct StreamPlace {
     uint32_t point = 0;

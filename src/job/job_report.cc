@@ -297,6 +297,10 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   report_moves(streams, report);
   if (!split.tallies.empty()) report_splitting(split, report);
   if (unlogged) report_unlogged(*unlogged, report);
+  for (size_t i = 0; i < run.points.size(); ++i) {
+    if (run.points[i].kept_failed_shots != 0)
+      report["failed_shots"][run.points[i].strong_id] = unlogged_count(counts.progress, i).failed_shots;
+  }
   return results;
 }
 

@@ -20,7 +20,8 @@ struct RangeLease {
   std::optional<uint64_t> max_errors;
   bool urgent = false;      ///< It has been dealt before, so later ones are waiting for it.
   uint32_t split_size = 0;  ///< If not 0, it asks instead for the run of splitting whose number is `first`.
-  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size)
+  uint32_t kept_failed_shots = 0;
+  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size, kept_failed_shots)
 };
 
 /// What decoding some shots took and found, whether or not they came to count.
@@ -48,9 +49,10 @@ struct RangeEffort {
 struct RangeCount {
   Tally tally;
   RangeEffort effort;
-  std::string failure;              ///< Why the point can't go on, or "".
-  std::optional<SplitTally> split;  ///< Of a point that is split, with its earlier runs.
-  SG_FIELDS(tally, effort, failure, split)
+  std::string failure;                 ///< Why the point can't go on, or "".
+  std::optional<SplitTally> split;     ///< Of a point that is split, with its earlier runs.
+  std::vector<uint64_t> failed_shots;  ///< Those of its first errors, as many as are wanted.
+  SG_FIELDS(tally, effort, failure, split, failed_shots)
 };
 
 struct RangeResult {

@@ -21,7 +21,7 @@ RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double
                        const std::function<bool()>& gives_up) {
   const auto clock = [] { return cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID); };
   const double start = clock();
-  PrefixCount prefix(source, {{lease.first + lease.shots, lease.max_errors}}, {}, 0);
+  PrefixCount prefix(source, {{lease.first + lease.shots, lease.max_errors}}, {}, lease.kept_failed_shots);
   prefix.add_counted({.shots = lease.first});
   RangeEffort effort;
   while (!prefix.is_done()) {
@@ -41,6 +41,7 @@ RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double
     effort.cpu_seconds = clock() - start;
   }
   RangeCount count{prefix.count(), effort};
+  for (const Position& start : prefix.count().failed_shots) count.failed_shots.push_back(start.shot);
   count.tally.shots -= lease.first;
   count.tally.seconds = effort.cpu_seconds - effort.reference_cpu_seconds;
   return count;

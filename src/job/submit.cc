@@ -93,7 +93,7 @@ std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::st
 }  // namespace
 
 std::string submit_job(const Administration& cluster, const Path& file, const WorkloadChanges& changes,
-                       const std::string& extended) {
+                       const FailureSaving& failures, const std::string& extended) {
   const Workload workload = read_workload(file, changes);
   check_name("workload's name", workload.name);
   const ClusterStatus before = cluster.status();
@@ -116,11 +116,15 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   for (const Device* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
+  plan.failures = failures;
+  plan.check_failures();
+  run.keeps_devices = failures.per_point != 0;
   plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
   run.room = plan.room(owner, plan.sizes);
   if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
     throw Error(
-        "some nodes are too old to split, postselect or compare rules; upgrade them all, or use `seamgrid "
+        "some nodes are too old to save failed shots, split, postselect or compare rules; upgrade them all, "
+        "or use `seamgrid "
         "sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.

@@ -10,6 +10,7 @@ LeasedPoint::LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& po
     : run_(run),
       index_(index),
       shot_work_(point.shot_work),
+      kept_failed_shots_(point.kept_failed_shots),
       start_(*point.shots, point.stop_rules, point.earlier, 0),
       prefix_(start_) {}
 
@@ -45,7 +46,14 @@ RangeLease LeasedPoint::deal(Time now) {
   Range& range = ranges_[first];
   if (!is_again) range.shots = std::clamp(JobPolicy::kLeaseSeconds / seconds_per_shot(), 1.0, 1e12);
   range.deal_again_at = now + JobPolicy::kLeaseLifetime;
-  return {run_, index_, first, std::min(range.shots, prefix_.end() - first), prefix_.errors_left(), is_again};
+  return {run_,
+          index_,
+          first,
+          std::min(range.shots, prefix_.end() - first),
+          prefix_.errors_left(),
+          is_again,
+          0,
+          static_cast<uint32_t>(kept_failed_shots_ - failed_shots_.size())};
 }
 
 void LeasedPoint::on_result(const RangeResult& result) {
@@ -72,9 +80,15 @@ void LeasedPoint::count_prefix() {
       return;
     }
     prefix_.add_counted(tally);
+    keep(count.failed_shots);
     if (tally.shots < range.shots) ranges_[first + tally.shots] = {range.shots - tally.shots, Time::min()};
     ranges_.erase(ranges_.begin());
   }
+}
+
+void LeasedPoint::keep(const std::vector<uint64_t>& failed_shots) {
+  std::copy_n(failed_shots.begin(), std::min(failed_shots.size(), kept_failed_shots_ - failed_shots_.size()),
+              std::back_inserter(failed_shots_));
 }
 
 void LeasedPoint::close() {
@@ -88,6 +102,8 @@ void LeasedPoint::adopt(const RangeCount& saved) {
   if (saved.tally.shots <= prefix_.count().shots) return;
   prefix_ = start_;
   prefix_.add_counted(saved.tally);
+  failed_shots_.clear();
+  keep(saved.failed_shots);
   const Round wrong = std::max(effort_.wrong, saved.effort.wrong);
   effort_ = saved.effort;
   effort_.wrong = wrong;

@@ -14,7 +14,7 @@ class LeasedPoint {
  public:
   LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& point);
 
-  RangeCount count() const { return {prefix_.count(), effort_, failure_}; }
+  RangeCount count() const { return {prefix_.count(), effort_, failure_, std::nullopt, failed_shots_}; }
   bool is_done() const { return prefix_.is_done() || !failure_.empty(); }
   double shots_left() const { return prefix_.shots_left(); }
   double worth() const { return prefix_.worth(); }
@@ -42,10 +42,14 @@ class LeasedPoint {
   Ranges::const_iterator overdue(Time now) const;
   uint64_t dealt() const;
   void count_prefix();
+  void keep(const std::vector<uint64_t>& failed_shots);
 
   RunTag run_;
   uint32_t index_;
   double shot_work_;
+  size_t kept_failed_shots_;
+  std::vector<uint64_t>
+      failed_shots_;   ///< Invariant: the first of `prefix_`'s errors, and no more than are kept.
   PrefixCount start_;  ///< With nothing counted.
   PrefixCount prefix_;
   RangeEffort effort_;

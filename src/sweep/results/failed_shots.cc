@@ -41,6 +41,10 @@ Bytes packed_shot(const Device& device, Round length, const FailedShot& failed) 
 
 }  // namespace
 
+Path FailureSaving::path_in(const Path& results, const std::string& strong_id, uint32_t run) const {
+  return results / "failed_shots" / fmt::format("{:.16}-run{}.{}", strong_id, run, format);
+}
+
 SampleFormat FailureSaving::sample_format() const {
   const SampleFormat parsed = parse_sample_format(format);
   if (parsed == SampleFormat::kPtb64)

@@ -9,7 +9,9 @@ namespace seamgrid {
 struct FailureSaving {
   size_t per_point = 0;
   std::string format = "dets";  ///< One of Stim's, and the files' extension.
+  SG_FIELDS(per_point, format)
 
+  Path path_in(const Path& results, const std::string& strong_id, uint32_t run) const;
   /// Throws `Error` if the format can't be used.
   SampleFormat sample_format() const;
 };

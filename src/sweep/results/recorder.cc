@@ -136,8 +136,7 @@ std::map<Recorder::PointOfRun, FailedShotsFile> Recorder::append_failed_shots(st
 }
 
 Path Recorder::failed_shots_path(const OpenRun& run, const std::string& strong_id) const {
-  return out_.path() / "failed_shots" /
-         fmt::format("{:.16}-run{}.{}", strong_id, run.identity.number, run.failures.format);
+  return run.failures.path_in(out_.path(), strong_id, run.identity.number);
 }
 
 }  // namespace seamgrid
