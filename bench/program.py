@@ -112,11 +112,10 @@ def compare(
     ]
 
 
-def compare_cores(options: argparse.Namespace, seed: int) -> list[int]:
+def compare_windows(options: argparse.Namespace, seed: int) -> list[int]:
     blocks = lattice_surgery.blocks(options.distance, options.p_bulk, options.p_seam)
-    programs = [
-        seamgrid.Program(blocks, after=lattice_surgery.AFTER, core=core) for core in [None, *options.cores]
-    ]
+    windows = [(None, None), *(map(int, each.split(",")) for each in options.windows)]
+    programs = [seamgrid.Program(blocks, after=lattice_surgery.AFTER, core=c, buffer=b) for c, b in windows]
     return compare(blocks, programs, options.merges, options.shots, seed)
 
 
@@ -143,15 +142,15 @@ def main() -> None:
     parser.add_argument("--merges", type=int, default=50)
     parser.add_argument("--runs", type=int, default=4, help="with branches of their own")
     parser.add_argument("--shots", type=int, default=500, help="of each run's joined circuit")
-    parser.add_argument("--cores", type=int, nargs="*", default=[], help="to try, besides the default")
+    parser.add_argument(
+        "--windows", metavar="CORE,BUFFER", nargs="*", default=[], help="to try, besides the default"
+    )
     options = parser.parse_args()
     time_program(options)
     with ProcessPoolExecutor(4) as pool:
         seeds = np.random.default_rng().integers(2**60, size=options.runs).tolist()
-        totals = [sum(each) for each in zip(*pool.map(partial(compare_cores, options), seeds), strict=True)]
-    for name, errors in zip(
-        ["program", *(f"core {core}" for core in options.cores), "whole", "PyMatching"], totals, strict=False
-    ):
+        totals = [sum(each) for each in zip(*pool.map(partial(compare_windows, options), seeds), strict=True)]
+    for name, errors in zip(["program", *options.windows, "whole", "PyMatching"], totals, strict=False):
         print(f"{name:12} {errors:7} errors, {errors / max(totals[-2], 1):.3f} times those of whole shots")
 
 

@@ -304,3 +304,100 @@ def test_the_tutorial(tmp_path: Path) -> None:
     words = test_tutorials.run(script, tmp_path).splitlines()[-1].split()
     assert 25 < int(words[0]) < 75
     assert int(words[-3]) >= 94
+
+
+def test_new_noise_is_as_good_as_compiling_again() -> None:
+    blocks, _, fresh = surgery(3, 0.001, 0.25)
+    *_, stale = surgery(3, 0.001, 0.001)
+    renewed = stale.with_noise({"merge": blocks["merge"]})
+    with_fresh, with_stale, with_renewed, *_ = compare(
+        blocks, [fresh, stale, renewed], merges=5, shots=1000, seed=1
+    )
+    assert with_renewed == with_fresh < with_stale
+
+
+class LoudMerges:
+    """A shot whose only errors are in merges, which lie more than a window apart."""
+
+    def __init__(self) -> None:
+        self.blocks = lattice_surgery.blocks(3, 0.001, 0.25)
+        *_, self.stale = surgery(3, 0.001, 0.001)
+        self.renewed = self.stale.with_noise({"merge": self.blocks["merge"]})
+        self.period = ["merge", "split", *["idle"] * (self.stale.lookahead // 3 + 1)]
+        path = ["start", "idle", *self.period * 24, "end"]
+        quiet = {
+            name: block if name == "merge" else block.without_noise() for name, block in self.blocks.items()
+        }
+        self.uses = split(self.blocks, path, joined(quiet, path).compile_sampler(seed=1).sample(1)[0])
+        self.old, self.new = (
+            self.by_merge(run_shot(each.open(), self.uses)) for each in (self.stale, self.renewed)
+        )
+        assert self.old[::2] != self.new[::2]
+        assert self.old[1::2] != self.new[1::2]
+
+    def by_merge(self, updates: list[seamgrid.Update]) -> list[list]:
+        edges = np.concatenate([update.edges for update in updates])
+        merges = edges[:, 0] // sum(self.blocks[name].num_detectors for name in self.period)
+        return [edges[merges == merge].tolist() for merge in range(24)]
+
+    def append(self, run: seamgrid.ProgramRun, merges: int) -> None:
+        for use in self.uses[run.position.block : 2 + merges * len(self.period)]:
+            run.append(*use)
+
+
+def test_new_noise_starts_with_the_next_use(open_run: Open) -> None:
+    shot, updates = LoudMerges(), []
+    run = open_run(shot.stale)
+    for merge in range(24):
+        run.set_noise(shot.renewed if merge % 2 else shot.stale)
+        shot.append(run, merge + 1)
+        updates += [run.read(60), *iter(run.poll, None)]
+    updates += run_shot(run, shot.uses[-1:])
+    assert shot.by_merge(updates) == [(shot.new if merge % 2 else shot.old)[merge] for merge in range(24)]
+
+    for message, arguments in [
+        ("differs from the program's in more than its noise", ("idle", shot.blocks["flip"])),
+        ("has other edges", ("idle", stim.Circuit("E(0.1) X0 X17") + shot.blocks["idle"])),
+        ("has other edges", ("idle", shot.blocks["idle"].without_noise())),
+        ("another program", (surgery(3, 0.01, 0.1)[2],)),
+    ]:
+        with pytest.raises(seamgrid.Error, match=message):
+            run.set_noise(*arguments)
+    assert shot.by_merge(run_shot(run, shot.uses)) == shot.new
+    run.set_noise("merge", surgery(3, 0.001, 0.001)[0]["merge"])
+    assert shot.by_merge(run_shot(run, shot.uses)) == shot.old
+
+
+def test_new_noise_is_saved_with_the_rounds(make_cluster: Callable[..., Cluster]) -> None:
+    cluster, shot = make_cluster(6, "--replicas", 3), LoudMerges()
+    with seamgrid.Cluster(cluster.file).open_program("run", shot.stale) as run:
+        for merge in range(16):
+            run.set_noise(shot.renewed if merge % 2 else shot.stale)
+            shot.append(run, merge + 1)
+        with pytest.raises(seamgrid.Error, match="already have 8 kinds of new noise"):
+            run.set_noise(shot.renewed)
+    del run
+    cluster.down()
+    cluster.up()
+    cluster.kill(1)
+    client = seamgrid.Cluster(cluster.file)
+    run = client.open_program("run", shot.stale)
+    edges = shot.by_merge(run_shot(run, shot.uses[run.position.block :]))
+    assert edges == [(shot.new if merge % 2 and merge < 16 else shot.old)[merge] for merge in range(24)]
+
+    run.confirm(b"")
+    run.flush(60)
+    later = seamgrid.Cluster(cluster.file).open_program("run", shot.renewed)
+    with pytest.raises(seamgrid.Error, match="consumer"):
+        run.set_noise("merge", surgery(3, 0.01, 0.1)[0]["merge"])
+    assert shot.by_merge(run_shot(later, shot.uses)) == shot.new
+    with pytest.raises(seamgrid.Error, match="is a program's"):
+        client.open_consumer("run#noise-7")
+    client.delete_stream("run")
+    with pytest.raises(seamgrid.Error, match="there is no stream"):
+        client.open_consumer("run#noise-7")
+
+
+def test_a_shorter_core_answers_sooner() -> None:
+    blocks, _, program = surgery(3, 0.01, 0.1)
+    assert seamgrid.Program(blocks, after=AFTER, core=program.core // 2).lookahead < program.lookahead

@@ -1,5 +1,6 @@
 """Programs: a device chooses each next block as it runs."""
 
+import copy
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -21,6 +22,15 @@ class ProgramPosition(NamedTuple):
 
     shot: int
     block: int  #: Within the shot.
+
+
+def _core_blocks(blocks: Mapping[str, stim.Circuit], after: Mapping[str, Iterable[str]]) -> list[_core.Block]:
+    if not all(isinstance(circuit, stim.Circuit) for circuit in blocks.values()):
+        raise TypeError("each block must be a stim.Circuit")
+    followers = {name: [names] if isinstance(names, str) else list(names) for name, names in after.items()}
+    return [
+        _core.Block(name, exact_text(circuit), followers.get(name, [])) for name, circuit in blocks.items()
+    ]
 
 
 def _error_model_of(circuit: str) -> str:
@@ -46,18 +56,7 @@ class Program:
         """
         if unknown := after.keys() - blocks.keys():
             raise Error(f"`after` names {min(unknown)!r}, which is no block")
-        if not all(isinstance(circuit, stim.Circuit) for circuit in blocks.values()):
-            raise TypeError("each block must be a stim.Circuit")
-        followers = {
-            name: [names] if isinstance(names, str) else list(names) for name, names in after.items()
-        }
-        compiled = _core.Program(
-            [
-                _core.Block(name, exact_text(circuit), followers.get(name, []))
-                for name, circuit in blocks.items()
-            ],
-            _error_model_of,
-        )
+        compiled = _core.Program(_core_blocks(blocks, after), _error_model_of)
         model = Model(compiled.model())
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
@@ -69,6 +68,12 @@ class Program:
         self.buffer = model.buffer
         #: The most rounds that must be appended after a round before it can be corrected.
         self.lookahead = model.core + model.buffer + compiled.held_back - 1
+
+    def with_noise(self, blocks: Mapping[str, stim.Circuit]) -> "Program":
+        """The same program with other noise in some blocks. It can resume this one's streams."""
+        changed = copy.copy(self)
+        changed._compiled = self._compiled.with_noise(_core_blocks(blocks, {}), _error_model_of)
+        return changed
 
     def open(self, *, rule: str | None = None) -> "ProgramRun":
         """Starts a run in this process. `Cluster.open_program` starts one on a cluster."""
@@ -114,6 +119,15 @@ class ProgramRun(DeviceStream):
         if not refusal:
             self._latest |= dict.fromkeys(self.program._observables[block], position)
         self._appended(refusal)
+
+    def set_noise(self, block: str | Program, circuit: stim.Circuit | None = None) -> None:
+        """Decodes a block by the noise of `circuit`: in its next use, and in the windows under way.
+
+        That takes about as long as compiling. To do that beforehand, give a `program.with_noise` instead.
+        """
+        program = block if isinstance(block, Program) else self.program.with_noise({block: circuit})
+        self._handle.set_noise(program._compiled)
+        self.program = program
 
     def outcome(self, observable: int) -> bool | None:
         """That of the latest block which includes the observable, or None if it isn't final yet.

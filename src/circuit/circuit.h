@@ -23,6 +23,7 @@ struct Target {
   bool is_inverted = false;
   bool joins_next = false;  ///< By a `*`.
 
+  bool operator==(const Target&) const = default;
   bool is_classical() const { return sort == Sort::kRecord || sort == Sort::kSweepBit; }
 };
 

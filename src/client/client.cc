@@ -4,6 +4,7 @@
 #include "client/producer.h"
 #include "client/recutting_producer.h"
 #include "model/upgrade.h"
+#include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace {
@@ -73,6 +74,20 @@ Response ask(ClientState& state, const Requests::Request& request) {
 std::optional<StreamRecord> find(ClientState& state, const StreamName& name, const Timeout& timeout) {
   return ask(state, {wire::Find{name.user, name.name}, timeout, std::hash<std::string>()(name.name)})
       .answer.stream;
+}
+
+void discard(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
+  // Only a replica can add the stream's rounds to the cluster's count.
+  ask(state, {wire::Delete{stream.id, stream.token}, timeout, stream.id, stream.replicas});
+}
+
+bool may_have_side_streams(const StreamRecord& stream) {
+  try {
+    check_name("name", side_stream_name(stream.name, 0));
+  } catch (const Error&) {
+    return false;
+  }
+  return stream.rule_version == kSteeredVersion;
 }
 
 std::shared_ptr<KnownModels::Entry> model_of_stream(ClientState& state, const StreamRecord& stream,
@@ -244,10 +259,23 @@ bool Client::approach(const StreamRecord& stream, double load) {
 
 void Client::delete_stream(const StreamName& name, Duration in_all) {
   const Timeout timeout(Clock::now(), in_all);
-  if (const auto stream = find(*state(), name, timeout)) {
-    // Only a replica can add the stream's rounds to the cluster's count.
-    ask(*state(), {wire::Delete{stream->id, stream->token}, timeout, stream->id, stream->replicas});
+  const std::optional<StreamRecord> stream = find(*state(), name, timeout);
+  if (!stream) return;
+  // Its side streams go first, so that trying again finds any that are left.
+  for (uint32_t side = 0; side < kSideStreams && may_have_side_streams(*stream); side++) {
+    if (const auto kept = find(*state(), {name.user, side_stream_name(name.name, side)}, timeout))
+      discard(*state(), *kept, timeout);
   }
+  discard(*state(), *stream, timeout);
+}
+
+void ProducerHandle::replace_side_stream(const StreamName& name, const Model& model,
+                                         const std::function<void()>& check_owner) {
+  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
+  const std::optional<StreamRecord> old = find(*client_, name, timeout);
+  check_owner();
+  if (old) discard(*client_, *old, timeout);
+  open_as(client_, {.user = name.user, .name = name.name, .background = true}, model, timeout);
 }
 
 std::vector<std::shared_ptr<StreamHandle>> Client::handles() {

@@ -154,13 +154,14 @@ std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {
   return std::nullopt;
 }
 
-void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_back) {
+void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_back,
+                          ProducerCore::Code code) {
   const Lock lock(mutex_);
   const std::optional<Refusal> refused = refusal();
   if (!knows_last_) throw Error("{}: {}", title(), refused->bound);
   std::optional<Extent> previous = last_;
   for (const RoundBatch& batch : batches) check_batch(std::exchange(previous, batch.extent), batch);
-  for (const RoundBatch& batch : batches) send(batch, ProducerCore::Code::kExact);
+  for (const RoundBatch& batch : batches) send(batch, code);
   held_back_ = held_back;
 }
 

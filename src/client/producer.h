@@ -52,7 +52,13 @@ class ProducerHandle final : public StreamHandle {
   bool flush_unless_refused(Duration timeout, std::optional<Refusal>& refused);
   /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
   /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
-  void take(const std::deque<RoundBatch>& batches, uint64_t held_back);
+  void take(const std::deque<RoundBatch>& batches, uint64_t held_back,
+            ProducerCore::Code code = ProducerCore::Code::kExact);
+  /// Creates a stream that only keeps a model (rounds/named_model.h). If there is one of that name, it finds
+  /// it, calls `check_owner`, and only then deletes it. So a producer that was fenced never deletes its
+  /// successor's.
+  void replace_side_stream(const StreamName& name, const Model& model,
+                           const std::function<void()>& check_owner);
   /// The notes (rounds/notes.h) of the stream's batches, from the one that holds round `from`, which no
   /// cursor has passed. Call it before appending. It throws as `Client`'s methods do.
   std::vector<Blob> read_notes(Round from);

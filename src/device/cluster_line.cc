@@ -1,6 +1,8 @@
 #include "client/consumer.h"
 #include "client/producer.h"
 #include "device/line.h"
+#include "rounds/named_model.h"
+#include "rounds/notes.h"
 
 namespace seamgrid::device {
 namespace {
@@ -8,7 +10,8 @@ namespace {
 class ClusterLine final : public Line {
  public:
   ClusterLine(const Model& model, const DeviceOptions& options, std::function<void()> on_readable)
-      : producer_(options.cluster->open_producer_handle(
+      : name_(options.stream),
+        producer_(options.cluster->open_producer_handle(
             options.stream, model, {.rule = options.rule, .low_latency = options.low_latency})),
         consumer_(options.cluster->open_consumer_handle(options.stream, {}, std::move(on_readable))) {
     if (consumer_->model().bytes() != model.bytes())
@@ -18,7 +21,29 @@ class ClusterLine final : public Line {
   std::optional<Refusal> wait_for_room(Duration timeout) override {
     return producer_->wait_for_room(timeout);
   }
-  void take(const RoundBatch& batch) override { producer_->take({batch}, 0); }
+  void take(const RoundBatch& batch) override {
+    std::deque<RoundBatch> noted{batch};
+    if (named_ && batch.extent.rounds != 0) {
+      Bytes code(batch.defects.view().begin(), batch.defects.view().end());
+      append_note(note_of(*named_), code);
+      noted[0].defects = Blob(std::move(code));
+      named_until_[named_->side] = batch.extent.end().round;
+    }
+    producer_->take(noted, 0, has_switched_ ? ProducerCore::Code::kUnchecked : ProducerCore::Code::kExact);
+    has_switched_ = false;
+  }
+  std::function<void()> prepare(const Model& model) override {
+    std::optional<NamedModel> named;
+    if (model.bytes() != producer_->model().bytes()) {
+      named = {free_side(), model.id()};
+      producer_->replace_side_stream({name_.user, side_stream_name(name_.name, named->side)}, model,
+                                     [this] { prove_unfenced(); });
+    }
+    return [this, named] {
+      named_ = named;
+      has_switched_ = true;
+    };
+  }
   bool close(Duration timeout) override {
     const Time deadline = Clock::now() + timeout;
     return producer_->recheck_room(timeout) && producer_->seal(true, deadline - Clock::now());
@@ -30,12 +55,20 @@ class ClusterLine final : public Line {
   Past past() override {
     const roundlog::SavedCursor saved = consumer_->saved();
     const ByteView state = saved.state.view();
-    return {producer_->last(),
-            {saved.progress.position, Bytes(state.begin(), state.end())},
-            producer_->read_notes(saved.progress.position.round)};
+    cursor_ = {saved.progress.position, Bytes(state.begin(), state.end())};
+    Past past{producer_->last(), cursor_};
+    for (const Blob& note : producer_->read_notes(saved.progress.first_needed)) {
+      const std::optional<NamedModel> named = named_model(note.view());
+      named ? named_until_[named->side].store(past.last->end().round) : past.notes.push_back(note);
+    }
+    return past;
   }
   Round acknowledged() override { return producer_->acknowledged(); }
-  void confirm(const Cursor& cursor) override { consumer_->confirm(cursor, /*is_bare=*/true); }
+  void confirm(const Cursor& cursor) override {
+    const std::lock_guard lock(mutex_);
+    consumer_->confirm(cursor, /*is_bare=*/true);
+    cursor_ = cursor;
+  }
   bool flush(Duration timeout) override {
     const Time deadline = Clock::now() + timeout;
     return producer_->recheck_room(timeout) && producer_->flush(deadline - Clock::now()) &&
@@ -51,9 +84,40 @@ class ClusterLine final : public Line {
   }
 
  private:
+  uint32_t free_side() {
+    const Round first_needed = consumer_->saved().progress.first_needed;
+    for (uint32_t side = 0; side < kSideStreams; side++) {
+      if (named_until_[side] <= first_needed && !(named_ && named_->side == side)) return side;
+    }
+    throw Error(
+        "{}: its unread rounds already have {} kinds of new noise, the limit. Read their updates and flush "
+        "first",
+        producer_->title(), kSideStreams);
+  }
+
+  /// Only the stream's latest device can save a cursor.
+  void prove_unfenced() {
+    {
+      const std::lock_guard lock(mutex_);
+      consumer_->confirm(cursor_, /*is_bare=*/true);
+    }
+    if (!consumer_->flush(Client::kCatalogTimeout))
+      throw Unavailable("{}: no majority of its replicas answers", producer_->title());
+  }
+
   const ProcessLocal<void> process_{nullptr};  ///< In a forked child, all else throws.
+  const StreamName name_;
   OwnedHandle<ProducerHandle> producer_;
   OwnedHandle<ConsumerHandle> consumer_;
+
+  // The writer's.
+  std::optional<NamedModel> named_;
+  bool has_switched_ = true;  ///< The next batch mustn't be joined to the last.
+  /// By side stream: the end of the last batch that names it.
+  std::array<std::atomic<Round>, kSideStreams> named_until_{};
+
+  std::mutex mutex_;
+  Cursor cursor_;  ///< The last that was confirmed. Guarded by it.
 };
 
 }  // namespace

@@ -86,6 +86,14 @@ void Core::send_or_report() {
              stderr);
 }
 
+void Core::use_model(const Model& model) {
+  const std::lock_guard one_at_a_time(preparing_);
+  const std::function<void()> use = line_->prepare(model);
+  const std::lock_guard lock(writing_);
+  outbox_->send();
+  use();
+}
+
 void Core::on_readable() {
   readable_.notify();
   if (signals_event_) eventfd_write(event_.get(), 1);

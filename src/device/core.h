@@ -46,6 +46,8 @@ class Core {
     const std::lock_guard lock(writing_);
     return use(static_cast<Own&>(*converter_));
   }
+  /// See rounds/named_model.h.
+  void use_model(const Model& model);
 
  private:
   friend DeviceStream;
@@ -71,6 +73,7 @@ class Core {
   std::atomic<bool> signals_event_ = false;  ///< Only if it was asked for, since that takes a system call.
   std::atomic<bool> is_closed_ = false;
   const std::unique_ptr<Line> line_;
+  std::mutex preparing_;  ///< Held throughout `use_model`.
 
   std::mutex writing_;  ///< Guards these three. Nobody waits for anything else while holding either lock.
   const std::unique_ptr<Converter> converter_;

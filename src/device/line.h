@@ -19,6 +19,9 @@ class Line {
 
   virtual std::optional<Refusal> wait_for_room(Duration timeout) = 0;
   virtual void take(const RoundBatch& batch) = 0;
+  /// Prepares a model that `has_same_edges`, which may take long. The later batches get it once the writer
+  /// has called the result. One thread at a time may do that.
+  virtual std::function<void()> prepare(const Model& model) = 0;
   /// No shot is under way.
   virtual bool close(Duration timeout) = 0;
   /// Never waits.

@@ -20,7 +20,10 @@ size_t cost_of(const RoundBatch& batch) {
 class LocalLine final : public Line {
  public:
   LocalLine(const Model& model, Rule rule, std::function<void()> on_readable)
-      : model_(model), rule_(rule), on_readable_(std::move(on_readable)), cutter_(model.windowing(), {}) {
+      : model_(std::make_shared<const KernelModel>(model)),
+        rule_(rule),
+        on_readable_(std::move(on_readable)),
+        cutter_(model.windowing(), {}) {
     if (!has_rule(model.version(), rule)) throw Error("this model doesn't have the rule {}", rule_name(rule));
   }
 
@@ -33,11 +36,15 @@ class LocalLine final : public Line {
 
   void take(const RoundBatch& batch) override {
     std::unique_lock lock(mutex_);
-    unread_.push_back(batch);
+    unread_.emplace_back(batch, model_);
     unread_bytes_ += cost_of(batch);
     end_ = batch.extent.end().round;
     lock.unlock();
     on_readable_();
+  }
+
+  std::function<void()> prepare(const Model& model) override {
+    return [this, prepared = std::make_shared<const KernelModel>(model)] { model_ = prepared; };
   }
 
   bool close(Duration /*timeout*/) override {
@@ -53,7 +60,7 @@ class LocalLine final : public Line {
       std::optional<pool::Job> job = cutter_.next(kJobRounds);
       if (job) {
         if (!job->carried_in) job->carried_in = std::move(carried_);
-        pool::Outcome outcome = corrector_.run(model_, rule_, *job);
+        pool::Outcome outcome = corrector_.run(*fed_model_, rule_, *job);
         carried_ = std::move(outcome.carried_out);
         std::ranges::move(outcome.batches, std::back_inserter(corrected_));
       } else if (!feed_cutter()) {
@@ -72,24 +79,27 @@ class LocalLine final : public Line {
     const std::lock_guard lock(mutex_);
     is_finished_ = is_closed_ && unread_.empty();
     if (unread_.empty()) return false;
-    cutter_.feed(unread_.front());
-    unread_bytes_ -= cost_of(unread_.front());
+    auto& [batch, model] = unread_.front();
+    cutter_.feed(batch);
+    if (batch.extent.rounds != 0) fed_model_ = std::move(model);
+    unread_bytes_ -= cost_of(batch);
     unread_.pop_front();
     return true;
   }
 
-  const KernelModel model_;
+  std::shared_ptr<const KernelModel> model_;  ///< The writer's.
   const Rule rule_;
   const std::function<void()> on_readable_;
 
   std::mutex mutex_;  ///< Guards these four.
-  std::deque<RoundBatch> unread_;
+  std::deque<std::pair<RoundBatch, std::shared_ptr<const KernelModel>>> unread_;
   size_t unread_bytes_ = 0;
   Round end_ = 0;
   bool is_closed_ = false;
 
   // The reader's.
   pool::JobCutter cutter_;
+  std::shared_ptr<const KernelModel> fed_model_;
   pool::Corrector corrector_;
   std::vector<EdgeIndex> carried_;
   std::deque<CorrectionBatch> corrected_;

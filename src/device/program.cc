@@ -3,6 +3,7 @@
 #include "decode/kernel.h"
 #include "device/program/converter.h"
 #include "device/program/interpreter.h"
+#include "device/program/new_noise.h"
 
 namespace seamgrid {
 namespace {
@@ -31,6 +32,17 @@ Program Program::with_windowing(const Windowing& windowing) const {
   return changed;
 }
 
+Program Program::with_noise(std::span<const Block> blocks, const ErrorModelOf& error_model_of) const {
+  auto all = noise_ ? noise_->blocks : compiled_->cover.blocks;
+  for (const Block& block : blocks)
+    all[compiled_->block_named(block.name)] =
+        std::make_shared<device::ParsedBlock>(block.name, block.circuit);
+  Program changed = *this;
+  changed.noise_ =
+      std::make_shared<const device::NewNoise>(find_new_noise(*compiled_, std::move(all), error_model_of));
+  return changed;
+}
+
 uint32_t Program::observable_count() const { return compiled_->observables; }
 
 std::vector<uint32_t> Program::observables_of(std::string_view block) const {
@@ -44,7 +56,15 @@ ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
     : DeviceStream(std::make_unique<device::Core>(program.model(), options,
                                                   std::make_unique<ProgramConverter>(program.compiled_),
                                                   make_program_interpreter(program.compiled_))),
-      program_(program.compiled_) {}
+      program_(program.compiled_) {
+  if (program.noise_) set_noise(program);
+}
+
+void ProgramRun::set_noise(const Program& program) {
+  if (program.compiled_ != program_)
+    throw Error("that is another program; get new noise from this run's by `with_noise`");
+  core_->use_model(program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model());
+}
 
 std::optional<Refusal> ProgramRun::append(std::string_view block, const Measurements& measurements,
                                           Duration timeout) {

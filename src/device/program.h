@@ -6,7 +6,8 @@ namespace seamgrid {
 
 namespace device {
 struct CompiledProgram;
-}
+struct NewNoise;
+}  // namespace device
 
 struct Block {
   std::string name;
@@ -26,6 +27,9 @@ class Program {
   const Model& model() const { return model_; }
   /// Throws `Error` if those are no windows.
   Program with_windowing(const Windowing& windowing) const;
+  /// With other noise in some blocks, whose `next` is ignored. It takes about as long as compiling, and can
+  /// resume this one's streams. Throws `Error` if they differ in more, or would give the graph other edges.
+  Program with_noise(std::span<const Block> blocks, const ErrorModelOf& error_model_of) const;
   uint32_t observable_count() const;
   /// Those that the block includes.
   std::vector<uint32_t> observables_of(std::string_view block) const;
@@ -38,6 +42,7 @@ class Program {
 
   std::shared_ptr<const device::CompiledProgram> compiled_;
   Model model_;
+  std::shared_ptr<const device::NewNoise> noise_;
 };
 
 /// A device that names each block as it runs. Its positions count blocks.
@@ -48,6 +53,9 @@ class ProgramRun final : public DeviceStream {
   /// Takes all the measurements of the next block. Otherwise it is as `Device::append_measurements`.
   [[nodiscard]] std::optional<Refusal> append(std::string_view block, const Measurements& measurements,
                                               Duration timeout = kNoTimeout);
+  /// The windows that aren't yet whole are decoded by the noise of this program, which came from the run's
+  /// own by `with_noise`. On a cluster it waits until that is saved, and throws as `Client`'s methods do.
+  void set_noise(const Program& program);
 
  private:
   const std::shared_ptr<const device::CompiledProgram> program_;

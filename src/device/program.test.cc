@@ -86,7 +86,12 @@ class ProgramTest : public testing::Test {
 TEST_F(ProgramTest, HasTheReferencesEdges) {
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated, Rule::kAccurate}) {
     run_shot(rule);
-    EXPECT_EQ(reference_shot(program_.model().along(0, slots_), rule, slots_.size(), defects_), edges_);
+    RoundLists rounds;
+    for (size_t r = 0; r < slots_.size(); r++, rounds.end_round()) {
+      rounds.items.insert(rounds.items.end(), defects_[r].begin(), defects_[r].end());
+      rounds.items.push_back(SteeringCode(program_.model()).slot_item(slots_[r]));
+    }
+    EXPECT_EQ(reference_shot(program_.model(), rule, slots_.size(), rounds), edges_);
   }
   EXPECT_THROW(ProgramRun(program_, {.rule = Rule::kEnsemble}), Error);
 }

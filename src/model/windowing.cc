@@ -99,7 +99,8 @@ uint32_t buffer_following(uint32_t core, const Windowing& safe) {
 uint32_t buffer_over_head(uint32_t core, const Model& model) {
   const uint32_t head = model.folding().head;
   const uint32_t buffer = model.windowing().buffer;
-  const bool is_phase = model.folding().period != 0 && buffer != 0 && head > std::max(buffer, kUsualHead);
+  const bool is_phase = model.steering() != Steering::kWeightsAndSlot && model.folding().period != 0 &&
+                        buffer != 0 && head > std::max(buffer, kUsualHead);
   return is_phase && core != 0 && core < std::min(head + buffer, model.windowing().core) ? head + buffer : 0;
 }
 

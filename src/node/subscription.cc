@@ -52,6 +52,8 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
     decline({.reason = error.what(), .everywhere = true});
     return;
   }
+  if (model_->model.steering() == Steering::kWeightsAndSlot)
+    batch_models_ = std::make_shared<BatchModels>(parts, stream_->record, model_, [this] { pump(); });
   tell_saved();
   on_stream_changed();
 }
@@ -151,6 +153,7 @@ void Subscription::feed() {
     });
   }
   while (decoder_->wants_more()) {
+    const roundlog::ReadPoint unread = read_point_;
     std::optional<RoundBatch> batch;
     try {
       batch = parts_.log.read(read_point_);
@@ -158,8 +161,18 @@ void Subscription::feed() {
       return decline({.reason = error.what()});
     }
     if (!batch) return;
+    std::shared_ptr<const ReadyModel> named;
+    if (batch_models_ && batch->extent.rounds != 0) {
+      try {
+        named = batch_models_->of(*batch);
+      } catch (const Error& error) {
+        if (batch->extent.end() <= stream_->view.committed)
+          return decline({.reason = error.what(), .cannot_decode = true});
+      }
+      if (!named) return void(read_point_ = unread);
+    }
     if (batch->extent.end() > stream_->view.committed) gate_.on_fed(batch->extent, *read_point_.next);
-    if (check_->wanted(batch->extent)) decoder_->feed(*batch);
+    if (check_->wanted(batch->extent)) decoder_->feed_under(*batch, named ? named->prepared : nullptr);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/batch_check.h"
+#include "node/batch_models.h"
 #include "node/channel.h"
 #include "node/commit_gate.h"
 
@@ -74,7 +75,8 @@ class Subscription final : public StreamWatcher {
   std::optional<ReadCheck> check_;
   roundlog::ReadPoint read_point_{.reads_ahead = true};
   CommitGate gate_;
-  std::optional<wire::Corrections> unsent_;  ///< With the edges that are left. All else waits for it.
+  std::shared_ptr<BatchModels> batch_models_;  ///< Only for a program.
+  std::optional<wire::Corrections> unsent_;    ///< With the edges that are left. All else waits for it.
   /// Opened only when the first segment is whole, so that a hedge that is soon cancelled costs nothing.
   std::unique_ptr<StreamDecoder> decoder_;
   std::optional<Timed> timed_;

@@ -99,7 +99,9 @@ class StreamDecoder {
 
   /// The first batch holds `first_needed_round` of `DecodeOptions::from`, or starts there. Each later one has
   /// passed `check_follows`. Their payloads may be malformed.
-  virtual void feed(const RoundBatch& batch) = 0;
+  void feed(const RoundBatch& batch) { feed_under(batch, nullptr); }
+  /// From this batch on, the windows that become whole get `model`, unless that is null. It `has_same_edges`.
+  virtual void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) = 0;
   /// False while it holds enough complete windows to keep its units busy. Ask again after each delivery.
   virtual bool wants_more() const = 0;
   /// The units that it has kept busy over the last few seconds.

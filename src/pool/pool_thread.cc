@@ -27,13 +27,18 @@ void tell(Courier& home, std::weak_ptr<Target*> target, Method method, Arguments
 
 /// The pool's side of a stream.
 struct Feed {
-  void add(RoundBatch batch) {
-    waiting.empty() && decoder->wants_more() ? feed(batch) : waiting.push_back(std::move(batch));
+  struct Fed {
+    RoundBatch batch;
+    std::shared_ptr<const PoolModel> model;
+  };
+
+  void add(Fed fed) {
+    waiting.empty() && decoder->wants_more() ? feed(fed) : waiting.push_back(std::move(fed));
     advance();
   }
-  void feed(const RoundBatch& batch) {
-    untold_bytes += cost_of(batch);
-    decoder->feed(batch);
+  void feed(const Fed& fed) {
+    untold_bytes += cost_of(fed.batch);
+    decoder->feed_under(fed.batch, fed.model);
   }
   /// Feeds what the decoder has room for.
   void advance() {
@@ -42,7 +47,7 @@ struct Feed {
   }
 
   std::unique_ptr<StreamDecoder> decoder;
-  std::deque<RoundBatch> waiting;
+  std::deque<Fed> waiting;
   size_t untold_bytes = 0;
   std::function<void(size_t bytes)> on_fed;
 };
@@ -123,9 +128,10 @@ class PoolThread::Decoder final : public StreamDecoder {
     away_.thread.send([feed = feed_] { feed->decoder.reset(); });
   }
 
-  void feed(const RoundBatch& batch) override {
+  void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) override {
     unfed_bytes_ += cost_of(batch);
-    away_.thread.send([&feed = *feed_, batch = batch]() mutable { feed.add(std::move(batch)); });
+    away_.thread.send(
+        [&feed = *feed_, fed = Feed::Fed{batch, std::move(model)}]() mutable { feed.add(std::move(fed)); });
   }
   bool wants_more() const override { return unfed_bytes_ < kUnfedBytes; }
   double cores() const override { return cores_.units(away_.thread.loop().now()); }

@@ -18,11 +18,18 @@ void bind_program(nb::module_& module) {
       .def("model", [](const Program& self) { return self.model(); })
       .def("with_windows_of",
            [](const Program& self, const Model& model) { return self.with_windowing(model.windowing()); })
+      .def(
+          "with_noise",
+          [](const Program& self, const std::vector<Block>& blocks, const ErrorModelOf& error_model_of) {
+            return self.with_noise(blocks, error_model_of);
+          },
+          WithoutGil())
       .def("observables_of", &Program::observables_of)
       .def_prop_ro("observable_count", &Program::observable_count)
       .def_prop_ro("held_back", &Program::held_back);
   nb::class_<ProgramRun, DeviceStream>(module, "ProgramRun")
       .def(nb::init<const Program&, const DeviceOptions&>(), WithoutGil())
+      .def("set_noise", &ProgramRun::set_noise)
       .def(
           "append",
           [](ProgramRun& self, std::string_view block, const BitArray& bits,

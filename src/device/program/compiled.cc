@@ -17,7 +17,7 @@ CompiledProgram::CompiledProgram(const CompiledCover& compiled)
   if (observables > kMaxProgramObservables)
     throw Error("it has {} observables, and the limit is {}", observables, kMaxProgramObservables);
   effects = find_effects(compiled, frames);
-  check_joins();
+  check_joins(model);
 }
 
 BlockId CompiledProgram::block_named(std::string_view name) const {
@@ -74,8 +74,8 @@ void CompiledProgram::add_inclusions(BlockId block) {
   inclusions.push_back(std::move(whole.inclusions));
 }
 
-void CompiledProgram::check_joins() const {
-  const SteeringCode code(model);
+void CompiledProgram::check_joins(const Model& checked) const {
+  const SteeringCode code(checked);
   for (const Context& both : all_contexts(cover.order, {cover.reach.before, cover.reach.after + 1})) {
     if (both.round + 1 == cover.order.rounds_in(both.path)) continue;
     const auto slot = [&](uint32_t round) {

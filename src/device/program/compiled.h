@@ -14,6 +14,8 @@ struct CompiledProgram {
 
   /// Throws `Error` if there is none.
   BlockId block_named(std::string_view name) const;
+  /// Throws `Error` unless a model of the cover lets every slot that can come after another follow it.
+  void check_joins(const Model& checked) const;
 
   const Cover cover;
   const Model model;  ///< With the default windows.
@@ -31,7 +33,6 @@ struct CompiledProgram {
  private:
   void add_steps(const Cover::Shot& shot);
   void add_inclusions(BlockId block);
-  void check_joins() const;
 };
 
 }  // namespace seamgrid::device

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <set>
 
-#include "model/graph/kinds.h"
 #include "model/limits.h"
 #include "rounds/steering.h"
 
@@ -99,6 +98,8 @@ bool join_skipped_rounds(Cover& cover, const Graph& graph) {
   return has_joined;
 }
 
+}  // namespace
+
 Model model_of(const Cover& cover, Kinds kinds) {
   const uint32_t empty = kinds.distinct.size();
   kinds.distinct.push_back(
@@ -116,8 +117,6 @@ Model model_of(const Cover& cover, Kinds kinds) {
   parts.header = {.folding = {head, 1, 0}, .source_length = head + 1};
   return Model::trusted(store_model(parts));
 }
-
-}  // namespace
 
 ParsedBlock::ParsedBlock(const std::string& name, std::string_view text)
     : circuit(circuit::parse_circuit(text, fmt::format("block \"{}\"", name))), text_for_stim(text) {

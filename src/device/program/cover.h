@@ -3,7 +3,7 @@
 #include "circuit/circuit.h"
 #include "device/program.h"
 #include "device/program/plan.h"
-#include "model/graph/layers.h"
+#include "model/graph/kinds.h"
 
 namespace seamgrid::device {
 
@@ -57,10 +57,12 @@ struct CoverErrors {
 };
 CoverErrors find_errors(const Cover& cover, const ErrorModelOf& error_model_of);
 
+/// With no observables or windows, and with rounds that don't yet name their slots.
+Model model_of(const Cover& cover, Kinds kinds);
+
 struct CompiledCover {
   Cover cover;
   CoverErrors errors;
-  /// With no observables or windows, and with rounds that don't yet name their slots.
   Model model;
 };
 /// Throws `Error` if the blocks can't be a program.

@@ -11,7 +11,7 @@ namespace seamgrid::device {
 namespace {
 
 /// A program waits for its outcomes, so its core is far shorter than a memory's. See journal/programs.md.
-constexpr uint32_t kCoreInBuffers = 3;
+constexpr uint32_t kCoreInBuffers = 1;
 constexpr uint32_t kLongestBuffer = kMaxWindowRounds / (kCoreInBuffers + 2);
 
 }  // namespace

@@ -31,7 +31,7 @@ OrderedStream::OrderedStream(const Loop& loop, Scheduler& scheduler, std::functi
   const DecodeOptions& options = source_->options;
   const Model& model = source_->model->model();
   const WindowSize& window = source_->model->planner().window();
-  if (!options.background && !options.grid && suits_grids(options.rule) && model.suits_kernel() &&
+  if (!options.background && !options.grid && suits_grids(options.rule) && model.version() == kModelVersion &&
       window.cost(options.rule) > kLeastLeg / 2)
     pacer_.emplace(model, window);
 }
@@ -58,8 +58,8 @@ bool OrderedStream::awaits_first_result() const {
   return results_ == 0 && entries_.size() >= 2 && undelivered_ > kWorkOnTrust;
 }
 
-void OrderedStream::feed(const RoundBatch& batch) {
-  uncut_.push_back(batch);
+void OrderedStream::feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) {
+  uncut_.emplace_back(batch, std::move(model));
   const bool has_jobs = submit_jobs();
   if (submit_early_leg() || has_jobs) dispatch_();
 }
@@ -67,7 +67,12 @@ void OrderedStream::feed(const RoundBatch& batch) {
 std::optional<Job> OrderedStream::next_job() {
   std::optional<Job> job;
   for (; !(job = cutter_.next(job_rounds_)) && !uncut_.empty(); uncut_.pop_front()) {
-    const RoundBatch& batch = uncut_.front();
+    const auto& [batch, model] = uncut_.front();
+    if (model && model != source_->model) {
+      TaskSource changed = *source_;
+      changed.model = model;
+      source_ = std::make_shared<const TaskSource>(std::move(changed));
+    }
     cutter_.feed(batch);
     const std::optional<GridShape>& forced = source_->options.grid;
     job_rounds_ = 1;  // A grid takes one segment at a time.
@@ -97,7 +102,7 @@ bool OrderedStream::submit_jobs() {
     if (!job->carried_in) job->carried_in = carried_on();
     const double weight = weight_of(job->input_bytes(), job->extent.rounds);
     const Duration cost = cost_of(*job, weight);
-    entries_.push_back({job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
+    entries_.push_back({source_, job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
     undelivered_ += cost;
     if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
     const Windowing& windowing = source_->model->model().windowing();
@@ -173,7 +178,7 @@ Task OrderedStream::leg_task(Legs& legs, Job job, uint32_t end, std::function<vo
 }
 
 void OrderedStream::submit(TaskPtr& place, Task task) {
-  task.source = source_;
+  if (!task.source) task.source = source_;
   task.needs_one_unit = !suits_grids(source_->options.rule);
   place = std::make_shared<Task>(std::move(task));
   scheduler_.submit(place, loop_.now());
@@ -197,7 +202,8 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
     }
     deliver_ready();
   };
-  submit(entry(number).task, {.work = std::move(work), .cost = cost, .on_result = on_result});
+  submit(entry(number).task,
+         {.source = entry(number).source, .work = std::move(work), .cost = cost, .on_result = on_result});
 }
 
 void OrderedStream::learn_cost(double weight, Duration expected, const TaskResult& result,

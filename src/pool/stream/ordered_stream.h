@@ -16,13 +16,14 @@ class OrderedStream final : public StreamDecoder {
                 Pool::Deliver deliver);
   ~OrderedStream() override;
 
-  void feed(const RoundBatch& batch) override;
+  void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) override;
   bool wants_more() const override;
   double cores() const override { return source_->cpu.units(loop_.now()); }
 
  private:
   /// A job, until its corrections are delivered.
   struct Entry {
+    std::shared_ptr<const TaskSource> source;  ///< With the model that its junction needs too.
     Extent extent;
     Round input_end = 0;
     double weight = 0;
@@ -73,7 +74,7 @@ class OrderedStream final : public StreamDecoder {
   std::shared_ptr<const TaskSource> source_;
   /// Shared, so that a call can outlive the stream that it destroys.
   std::shared_ptr<Pool::Deliver> deliver_;
-  std::deque<RoundBatch> uncut_;
+  std::deque<std::pair<RoundBatch, std::shared_ptr<const PoolModel>>> uncut_;
   JobCutter cutter_;
   Round job_rounds_ = 1;  ///< For the batch that `cutter_` is on.
 

@@ -1,0 +1,61 @@
+#include "device/program/new_noise.h"
+
+#include <algorithm>
+
+#include "rounds/named_model.h"
+
+namespace seamgrid::device {
+namespace {
+
+using Sort = circuit::Gate::Sort;
+
+/// Each target with its gate, since noise decides which instructions Stim joins.
+auto without_noise(const ParsedBlock& block) {
+  std::vector<std::tuple<const circuit::Gate*, double, circuit::Target>> all;
+  for (const circuit::Instruction* instruction : block.unrolled.instructions()) {
+    const Sort sort = instruction->gate->sort;
+    if (sort == Sort::kNoise || sort == Sort::kProductNoise) continue;
+    if (sort == Sort::kDetector || sort == Sort::kObservable)
+      all.emplace_back(instruction->gate, sort == Sort::kObservable ? instruction->arguments[0] : 0,
+                       circuit::Target{});
+    for (const circuit::Target& target : instruction->targets) all.emplace_back(instruction->gate, 0, target);
+  }
+  return all;
+}
+
+}  // namespace
+
+NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_ptr<ParsedBlock>> blocks,
+                        const ErrorModelOf& error_model_of) {
+  Cover cover = program.cover;
+  for (size_t block = 0; block < blocks.size(); block++) {
+    if (without_noise(*blocks[block]) != without_noise(*cover.blocks[block]))
+      throw Error("the new block \"{}\" differs from the program's in more than its noise",
+                  cover.order.names[block]);
+  }
+  cover.blocks = blocks;
+  const auto [dem, graph] = find_errors(cover, error_model_of);
+  size_t edges = 0;
+  bool has_all = true;
+  for (const Cover::Place& at : cover.places()) {
+    for (const Edge& edge : program.model.kind(at.slot(), kEndless).edges) {
+      has_all &= cover.number_of(edge, at, graph) != Graph::kNoEdge;
+      edges++;
+    }
+  }
+  if (has_all && edges == graph.edges.size()) {
+    const Model model =
+        model_of(cover, find_kinds(dem, ObservableSets(), graph, cover.layers, Edition::kCurrent))
+            .with_windowing(program.model.windowing())
+            .steered(Steering::kWeightsAndSlot);
+    if (has_same_edges(program.model, model)) {
+      program.check_joins(model);
+      return {std::move(blocks), model};
+    }
+  }
+  throw Error(
+      "the new noise has other edges than the program. Give both some of every kind of noise, at 1e-9 or "
+      "more");
+}
+
+}  // namespace seamgrid::device
