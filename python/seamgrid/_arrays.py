@@ -19,6 +19,18 @@ def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.
     return np.ascontiguousarray(array, dtype=np.uint8)
 
 
+def as_chances(values: ArrayLike, *, dimensions: int) -> NDArray[np.floating]:
+    """The values as contiguous floats of 32 or 64 bits. Those that already are aren't copied."""
+    array = np.asarray(values)
+    if array.dtype.kind not in "iuf":
+        raise Error(f"the flip probabilities are {array.dtype} values, but should be numbers from 0 to 0.5")
+    if array.ndim != dimensions:
+        raise Error(
+            f"the flip probabilities have shape {array.shape}, but should have {dimensions} dimensions"
+        )
+    return np.ascontiguousarray(array, dtype=np.float64 if array.dtype == np.float64 else np.float32)
+
+
 def packing(*, bit_packed: bool) -> Packing:
     return Packing.EIGHT_BITS_A_BYTE if bit_packed else Packing.ONE_BIT_A_BYTE
 

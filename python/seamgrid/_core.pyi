@@ -149,7 +149,13 @@ class DeviceStream:
 
 class Device(DeviceStream):
     def __init__(
-        self, circuit: str, model: Model, options: DeviceOptions, rounds_per_shot: int | None, /
+        self,
+        circuit: str,
+        model: Model,
+        options: DeviceOptions,
+        rounds_per_shot: int | None,
+        soft_dem: str | None,
+        /,
     ) -> None: ...
     def append(
         self,
@@ -158,8 +164,16 @@ class Device(DeviceStream):
         at: tuple[int, int] | None,
         ends_shot: bool,
         blocks: bool,
+        chances: NDArray[np.float32] | None,
         /,
     ) -> Refusal | None: ...
+
+class SoftDecoder:
+    def __init__(self, circuit: str, dem: str, model: Model, rule: str, /) -> None: ...
+    def predict(
+        self, rows: NDArray[np.uint8], given: Packing, chances: NDArray[np.floating], /
+    ) -> NDArray[np.uint8]: ...
+    def edges(self, row: NDArray[np.uint8], chances: NDArray[np.float32], /) -> NDArray[np.int64]: ...
 
 class Block:
     def __init__(self, name: str, circuit: str, next: list[str], /) -> None: ...

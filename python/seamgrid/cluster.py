@@ -116,6 +116,7 @@ class Cluster(SavedOnLeaving):
         rounds_per_shot: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
+        soft_readout: bool = False,
         when_full: WhenFull = "block",
         low_latency: bool = False,
         user: str = "",
@@ -126,7 +127,14 @@ class Cluster(SavedOnLeaving):
         """
         to = _Destination(self._handle, user, name, low_latency, when_full)
         return Device(
-            circuit, dem=dem, rule=rule, rounds_per_shot=rounds_per_shot, core=core, buffer=buffer, _to=to
+            circuit,
+            dem=dem,
+            rule=rule,
+            rounds_per_shot=rounds_per_shot,
+            core=core,
+            buffer=buffer,
+            soft_readout=soft_readout,
+            _to=to,
         )
 
     def open_program(

@@ -1,6 +1,8 @@
 """Decoding whole shots, with PyMatching's methods."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal, Self, overload
 
@@ -9,7 +11,7 @@ import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
-from seamgrid._arrays import as_bytes, packing
+from seamgrid._arrays import as_bytes, as_chances, packing
 from seamgrid._graph import Graph
 from seamgrid._graph_methods import GraphMethods
 from seamgrid.circuits import error_model
@@ -42,6 +44,8 @@ class Decoder(GraphMethods):
     `enable_correlations` to override the rule that the decoder was made with.
     """
 
+    _circuit: stim.Circuit | None = None
+
     def __init__(
         self,
         model: Any = None,
@@ -52,7 +56,7 @@ class Decoder(GraphMethods):
         **named_of_matrix: Any,
     ) -> None:
         if isinstance(model, stim.Circuit):
-            model = error_model(model)
+            self._circuit, model = model.copy(), error_model(model)
         if model is not None and not isinstance(model, Model | stim.DetectorErrorModel | str):
             super().__init__(Graph.from_check_matrix(model, *of_matrix, **named_of_matrix))
         elif of_matrix or named_of_matrix:
@@ -67,6 +71,7 @@ class Decoder(GraphMethods):
         self.rule = _choose_rule(rule, enable_correlations)
         self._cluster_file = None if cluster_file is None else Path(cluster_file).absolute()
         self._idle_engines: dict[tuple[str, bool], list[_core.Engine]] = {}
+        self._idle_soft_decoders: dict[str, list[_core.SoftDecoder]] = {}
         if not self._is_from_graph:  # The first call to decode shouldn't pay for the tables.
             idle, engine = self._take_engine(None)
             idle.append(engine)
@@ -100,7 +105,9 @@ class Decoder(GraphMethods):
     def from_stim_circuit(
         cls, circuit: stim.Circuit, *, rule: str | None = None, enable_correlations: bool | None = None
     ) -> Self:
-        return cls(error_model(circuit), rule=rule, enable_correlations=enable_correlations)
+        if not isinstance(circuit, stim.Circuit):
+            raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
+        return cls(circuit, rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
     def from_stim_circuit_file(
@@ -164,6 +171,7 @@ class Decoder(GraphMethods):
         bit_packed_shots: bool = ...,
         bit_packed_predictions: bool = ...,
         enable_correlations: bool | None = ...,
+        measurement_flip_probabilities: ArrayLike | None = ...,
     ) -> NDArray[np.uint8]: ...
     @overload
     def decode_batch(
@@ -207,13 +215,26 @@ class Decoder(GraphMethods):
         bit_packed_shots: bool = False,
         bit_packed_predictions: bool = False,
         enable_correlations: bool | None = None,
+        measurement_flip_probabilities: ArrayLike | None = None,
     ) -> Any:
         """A row of predicted observables for each row of detection events. Packed bits are little-endian.
 
         The weights and then the gaps follow, if they are asked for. The gaps have a row for each shot, with
         the confidence in each observable: higher is surer (docs/gap.md).
+
+        `measurement_flip_probabilities` has a row for each shot, with the chance that each measurement of the
+        decoder's circuit was read wrongly (docs/soft-input.md).
         """
         rows = as_bytes(shots, dimensions=2)
+        if measurement_flip_probabilities is not None:
+            if return_weights or return_gaps:
+                raise _core.Error("soft readout gives neither weights nor gaps")
+            chances = as_chances(measurement_flip_probabilities, dimensions=2)
+            with self._soft_decoder(enable_correlations) as soft:
+                predictions = soft.predict(rows, packing(bit_packed=bit_packed_shots), chances)
+            return (
+                np.packbits(predictions, axis=1, bitorder="little") if bit_packed_predictions else predictions
+            )
         if self._is_from_graph:
             rows, bit_packed_shots = self._graph.events_of(rows, bit_packed=bit_packed_shots), False
         predictions, weights, gaps = self._decode_rows(
@@ -223,10 +244,18 @@ class Decoder(GraphMethods):
         return (predictions, *extras) if extras else predictions
 
     def decode_to_edges_array(
-        self, syndrome: ArrayLike, *, enable_correlations: bool | None = None
+        self,
+        syndrome: ArrayLike,
+        *,
+        enable_correlations: bool | None = None,
+        measurement_flip_probabilities: ArrayLike | None = None,
     ) -> NDArray[np.int64]:
         """One shot's correction, as sorted rows of two detectors. The second is -1 for the boundary."""
         row = self._one_row(syndrome)
+        if measurement_flip_probabilities is not None:
+            chances = as_chances(measurement_flip_probabilities, dimensions=1).astype(np.float32)
+            with self._soft_decoder(enable_correlations) as soft:
+                return soft.edges(row, chances[np.newaxis])
         idle, engine = self._take_engine(enable_correlations)
         (edges,) = engine.edges(row, packing(bit_packed=False))
         idle.append(engine)
@@ -275,21 +304,41 @@ class Decoder(GraphMethods):
 
         After an exception it must not go back, since a stream may have been left in mid-batch.
         """
-        rule = self.rule
-        if enable_correlations is not None and enable_correlations == (rule == "plain"):
-            rule = _choose_rule(None, enable_correlations)
+        rule = self._rule_with(enable_correlations)
         idle = self._idle_engines.setdefault((rule, finds_gaps), [])
         try:
             return idle, idle.pop()
         except IndexError:
             return idle, _core.Engine(self.model._compiled, rule, self._cluster_file, finds_gaps)
 
+    @contextmanager
+    def _soft_decoder(self, enable_correlations: bool | None) -> Iterator[_core.SoftDecoder]:
+        """Likewise for soft readout."""
+        if self._circuit is None or self._source is None or self._is_from_graph:
+            raise _core.Error(
+                "soft readout needs a decoder that was made from a stim.Circuit, and not edited since"
+            )
+        if self._cluster_file is not None:
+            raise _core.Error("on a cluster, soft readout needs a stream: use open_device(soft_readout=True)")
+        rule = self._rule_with(enable_correlations)
+        idle = self._idle_soft_decoders.setdefault(rule, [])
+        try:
+            soft = idle.pop()
+        except IndexError:
+            soft = _core.SoftDecoder(str(self._circuit), self._source, self.model._compiled, rule)
+        yield soft
+        idle.append(soft)
+
+    def _rule_with(self, enable_correlations: bool | None) -> str:
+        differs = enable_correlations is not None and enable_correlations == (self.rule == "plain")
+        return _choose_rule(None, enable_correlations) if differs else self.rule
+
     def _on_graph_changed(self) -> None:
         super()._on_graph_changed()
         self._idle_engines = {}
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_idle_engines": {}}
+        return {**vars(self), "_idle_engines": {}, "_idle_soft_decoders": {}}
 
 
 #: PyMatching's name for it, so that `import seamgrid as pymatching` works.

@@ -2,12 +2,14 @@
 
 from typing import NamedTuple
 
+import numpy as np
 import stim
 from numpy.typing import ArrayLike
 
 from seamgrid import _core
-from seamgrid._arrays import as_bytes
+from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
+from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
 
@@ -51,6 +53,7 @@ class Device(DeviceStream):
         rounds_per_shot: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
+        soft_readout: bool = False,
         _to: _Destination = _IN_PROCESS,
     ) -> None:
         """
@@ -59,19 +62,26 @@ class Device(DeviceStream):
             dem: The errors to decode by, if not the circuit's own. It has the same detectors and observables.
             rounds_per_shot: For more or fewer passes of the circuit's loop, or `ENDLESS`.
             rule, core, buffer: As in `Cluster.open_producer`.
+            soft_readout: Whether each piece comes with its `flip_probabilities` (docs/soft-input.md).
         """
         if not isinstance(circuit, stim.Circuit):
             raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
         if rounds_per_shot is not None and not 0 <= rounds_per_shot < 2**64:
             raise _core.Error(f"a shot can't have {rounds_per_shot} rounds")
         blocks = blocks_when_full(_to.when_full)
-        if dem is None:
-            model = Model.from_stim_circuit(circuit)
-        else:
-            model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
+        dem = error_model(circuit) if dem is None else dem
+        if soft_readout and isinstance(dem, Model):
+            raise _core.Error("soft readout needs probabilities, which a Model lacks: give the error model")
+        model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
-        handle = _core.Device(str(circuit), model._compiled, _to.options(rule), rounds_per_shot)
+        handle = _core.Device(
+            str(circuit),
+            model._compiled,
+            _to.options(rule),
+            rounds_per_shot,
+            str(dem) if soft_readout else None,
+        )
         self._adopt(handle, model.num_observables, blocks)
         self.model = model
 
@@ -86,7 +96,12 @@ class Device(DeviceStream):
         return DevicePosition(*self._handle.acknowledged())
 
     def append_measurements(
-        self, bits: ArrayLike, *, sweep_bits: ArrayLike | None = None, at: tuple[int, int] | None = None
+        self,
+        bits: ArrayLike,
+        *,
+        sweep_bits: ArrayLike | None = None,
+        at: tuple[int, int] | None = None,
+        flip_probabilities: ArrayLike | None = None,
     ) -> None:
         """Takes the next measurements, however many. They may run on into later shots.
 
@@ -96,13 +111,32 @@ class Device(DeviceStream):
             bits: One for each measurement, in the circuit's order. Any rows must be shots or rounds.
             sweep_bits: A row for each shot whose first measurement is among `bits`. By default they are 0.
             at: The `position` that the piece belongs at. One that was lost or repeated is then noticed.
+            flip_probabilities: Under soft readout, the chance that each of `bits` is wrong.
         """
-        sweeps = None if sweep_bits is None else as_bytes(sweep_bits)
-        self._appended(self._handle.append(as_bytes(bits), sweeps, at, False, self._blocks))
+        self._append(bits, sweep_bits, at, flip_probabilities, False)
 
     def end_shot(
-        self, bits: ArrayLike = (), *, sweep_bits: ArrayLike | None = None, at: tuple[int, int] | None = None
+        self,
+        bits: ArrayLike = (),
+        *,
+        sweep_bits: ArrayLike | None = None,
+        at: tuple[int, int] | None = None,
+        flip_probabilities: ArrayLike | None = None,
     ) -> None:
         """The same, for just the rest of the shot, if there is any. That fixes an endless shot's length."""
-        sweeps = None if sweep_bits is None else as_bytes(sweep_bits)
-        self._appended(self._handle.append(as_bytes(bits), sweeps, at, True, self._blocks))
+        self._append(bits, sweep_bits, at, flip_probabilities, True)
+
+    def _append(
+        self,
+        bits: ArrayLike,
+        sweep_bits: ArrayLike | None,
+        at: tuple[int, int] | None,
+        flip_probabilities: ArrayLike | None,
+        ends_shot: bool,
+    ) -> None:
+        piece, sweeps, chances = as_bytes(bits), None if sweep_bits is None else as_bytes(sweep_bits), None
+        if flip_probabilities is not None:
+            if (shape := np.shape(flip_probabilities)) != np.shape(bits):
+                raise _core.Error(f"the flip probabilities have shape {shape}, and the bits {np.shape(bits)}")
+            chances = as_chances(flip_probabilities, dimensions=len(shape)).astype(np.float32, copy=False)
+        self._appended(self._handle.append(piece, sweeps, at, ends_shot, self._blocks, chances))

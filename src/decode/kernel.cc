@@ -99,8 +99,8 @@ bool Kernel::add_window(const Slab& window, RoundsView defects) {
 }
 
 bool Kernel::is_full(const Slab& window) const {
-  // Enough to fill the vectors of most strides, and few enough for the cells to stay in the first cache.
-  constexpr uint64_t kPositions = 1 << 15;
+  // Enough to fill the vectors of most strides, and few enough for the cells to stay near the first cache.
+  constexpr uint64_t kPositions = 1 << 16;
   const kernel::Tables& tables = *state_->tables;
   return !state_->windows.empty() &&
          ((state_->layers + window.rounds() / 2) * tables.layer_size() > kPositions ||
@@ -110,6 +110,7 @@ bool Kernel::is_full(const Slab& window) const {
 bool Kernel::run(std::span<const HalfPass> passes, ByteView needed_next, std::function<bool()> is_hopeless) {
   is_hopeless_ = std::move(is_hopeless);
   kernel::end_batch(*state_);
+  if (prepare_) prepare_(*state_);
   kernel::prefetch_tables(*state_, passes);
   state_->prefetcher.add(needed_next);
   RuleRun run(passes);

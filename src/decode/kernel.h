@@ -59,6 +59,8 @@ class Kernel final : public HalfPassRunner {
   /// From now on it shows `observer` each half-pass that finishes. The cells are stale if it had no defects.
   using Observer = std::function<void(const HalfPass&, const kernel::State&)>;
   void observe(Observer observer) { observer_ = std::move(observer); }
+  /// From now on it calls that with each batch that is about to run.
+  void before_each_run(std::function<void(kernel::State&)> prepare) { prepare_ = std::move(prepare); }
 
   StepClock& clock();
   /// Between batches, a grid's slice on the same thread may work in this memory.
@@ -69,6 +71,7 @@ class Kernel final : public HalfPassRunner {
   std::unique_ptr<matching::OnKernel> matcher_;  ///< Null until a batch matches.
   bool matches_ = false;
   Observer observer_;
+  std::function<void(kernel::State&)> prepare_;
   std::function<bool()> is_hopeless_;  ///< During `run`.
   HalfPass pass_{};
   size_t largest_batch_ = 0;    ///< In positions, with an awake row as sixteen.

@@ -144,7 +144,7 @@ struct SegmentSteps::State {
   RoundLists left;
   OpenJunction junction;
   SteeredRounds steered;
-  Shifter shifter;
+  ItemShifter shifter;
 
   /// Appends some rounds of the window's result, with the likely edges toggled.
   void append_kept(const Model& model, Round shot_length, Round begin, Round end, WindowEdges& edges,

@@ -1,6 +1,5 @@
 #include "decode/shifter.h"
 
-#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -38,12 +37,43 @@ Row shifted(Row weights, Row start, Row shifts) {
 
 }  // namespace
 
-void Shifter::start(kernel::State& state, std::span<const HalfPass> passes, Shifts shifts) {
+void Shifter::attach(kernel::State& state) {
   static_cast<kernel::Steps&>(*this) = *state.steps;
   weigh_plainly_ = std::exchange(weigh, weigh_shifted);
   state.steps = this;
-  shifts_ = shifts;
   weighting_ = nullptr;
+}
+
+void Shifter::weigh_shifted(kernel::State& state, kernel::RowList& rows, size_t begin,
+                            const uint32_t* stencils) {
+  auto& self = const_cast<Shifter&>(static_cast<const Shifter&>(*state.steps));
+  if (std::exchange(self.weighting_, state.weighting) != state.weighting) {
+    self.shifted_count_ = 1;  // The first pads lists.
+    self.shifted_.room(1)->fill(kernel::kNoEdge);
+  }
+  const auto* const start = state.weights = state.tables->at<uint8_t>(state.weighting->weights);
+  self.weigh_plainly_(state, rows, begin, stencils);
+
+  const size_t size = rows.size - begin;
+  const size_t first = std::exchange(self.shifted_count_, self.shifted_count_ + size);
+  if (self.shifted_count_ > state.most_lowered)
+    throw Error("a window has too many defects to decode at once: use shorter shots or windows");
+  kernel::Weights* const out = self.shifted_.room(self.shifted_count_) + first;
+  const kernel::RowColumns columns(rows, begin);
+  const uint8_t* const weights = state.weights;
+  self.look_up(state, {columns.position, size}, out);
+  for (size_t i = 0; i < size; i++) {
+    const Row row =
+        shifted(row_at(weights + columns.weights[i]), row_at(start + stencils[i]), row_at(out[i].data()));
+    std::memcpy(out[i].data(), &row, sizeof row);
+    columns.weights[i] = sizeof(kernel::Weights) * (first + i);
+  }
+  state.weights = self.shifted_[0].data();
+}
+
+void ItemShifter::start(kernel::State& state, std::span<const HalfPass> passes, Shifts shifts) {
+  attach(state);
+  shifts_ = shifts;
   guided_ = 0;
   for (PartSet seen = 0; const HalfPass& pass : passes) {
     if (takes_guided_shifts(pass.guides)) guided_ |= bit_of(pass.part) & ~seen;
@@ -52,7 +82,7 @@ void Shifter::start(kernel::State& state, std::span<const HalfPass> passes, Shif
   spread(state);
 }
 
-void Shifter::spread(const kernel::State& state) {
+void ItemShifter::spread(const kernel::State& state) {
   const size_t size = 2 * sizeof(kernel::Weights) * state.positions();
   std::memset(by_name_.fresh_room(size), -kLeastShift, size);
   const std::array places{shift_place((guided_ & bit_of(Part::kFirst)) != 0),
@@ -68,37 +98,15 @@ void Shifter::spread(const kernel::State& state) {
   }
 }
 
-void Shifter::weigh_shifted(kernel::State& state, kernel::RowList& rows, size_t begin,
-                            const uint32_t* stencils) {
-  auto& self = const_cast<Shifter&>(static_cast<const Shifter&>(*state.steps));
-  const HalfPass& pass = state.weighting->pass;
-  if (std::exchange(self.weighting_, state.weighting) != state.weighting) {
-    self.shifted_count_ = 1;  // The first pads lists.
-    self.shifted_.room(1)->fill(kernel::kNoEdge);
-    if (takes_guided_shifts(pass.guides) != ((self.guided_ & bit_of(pass.part)) != 0)) {
-      self.guided_ ^= bit_of(pass.part);
-      self.spread(state);
-    }
+void ItemShifter::look_up(const kernel::State& state, std::span<const uint32_t> positions,
+                          RowShifts* shifts) {
+  const HalfPass pass = state.weighting->pass;
+  if (takes_guided_shifts(pass.guides) != ((guided_ & bit_of(pass.part)) != 0)) {
+    guided_ ^= bit_of(pass.part);
+    spread(state);
   }
-  const auto* const start = state.weights = state.tables->at<uint8_t>(state.weighting->weights);
-  self.weigh_plainly_(state, rows, begin, stencils);
-
-  const size_t size = rows.size - begin;
-  const size_t first = std::exchange(self.shifted_count_, self.shifted_count_ + size);
-  if (self.shifted_count_ > state.most_lowered)
-    throw Error("a window has too many defects to decode at once: use shorter shots or windows");
-  kernel::Weights* const out = self.shifted_.room(self.shifted_count_);
-  const kernel::RowColumns columns(rows, begin);
-  const uint8_t* const weights = state.weights;
-  const uint8_t* const by_name = self.by_name_.data();
-  const Part part = pass.part;
-  for (size_t i = 0; i < size; i++) {
-    const Row shifts = row_at(by_name + kernel::name_in_both_parts(part, 16 * columns.position[i]));
-    out[first + i] = std::bit_cast<kernel::Weights>(
-        shifted(row_at(weights + columns.weights[i]), row_at(start + stencils[i]), shifts));
-    columns.weights[i] = sizeof(kernel::Weights) * (first + i);
-  }
-  state.weights = out->data();
+  for (const uint8_t* const by_name = by_name_.data(); const uint32_t position : positions)
+    std::memcpy(shifts++, by_name + kernel::name_in_both_parts(pass.part, 16 * position), sizeof(RowShifts));
 }
 
 }  // namespace seamgrid

@@ -121,6 +121,8 @@ struct ShotDecoder::State {
 ShotDecoder::ShotDecoder(const KernelModel& model, Rule rule) : state_(new State{model, rule}) {}
 ShotDecoder::~ShotDecoder() = default;
 
+Kernel& ShotDecoder::kernel() { return state_->steps.kernel(); }
+
 bool ShotDecoder::decode(Round shot_length, RoundsView defects, RoundLists& corrections) {
   corrections.clear();
   const auto pad_to = [&](Round round) { corrections.starts.resize(round + 1, corrections.items.size()); };

@@ -35,6 +35,8 @@ class ShotDecoder {
   /// `predict_together`, given one list for each shot: its detectors' numbers in the shot.
   bool predict_flat(Round shot_length, RoundsView shots, std::span<uint64_t> observables);
 
+  Kernel& kernel();
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -11,7 +11,8 @@ struct State {
   Bytes recent;
   Bytes sweep_bits;
   Words parities;
-  SG_FIELDS(fingerprint, converted, recent, sweep_bits, parities)
+  std::vector<uint32_t> recent_chances;
+  SG_FIELDS(fingerprint, converted, recent, sweep_bits, parities, recent_chances)
 };
 
 /// The last round that a slot describes.
@@ -49,12 +50,14 @@ std::vector<Round> find_last_rounds(const ShotSteps& steps, const Model& model, 
 
 }  // namespace
 
-CircuitConverter::CircuitConverter(ShotSteps steps, const Model& model, Round shot_length)
+CircuitConverter::CircuitConverter(ShotSteps steps, const Model& model, Round shot_length,
+                                   std::unique_ptr<SoftTape> soft)
     : steps_(std::move(steps)),
       length_(shot_length),
       in_shot_(length_ == kEndless ? 0 : steps_.measurements(length_)),
       all_observables_(model.observables(0).size()),
       tape_(steps_.lookback()),
+      soft_(std::move(soft)),
       parities_(all_observables_) {
   const std::vector<Round> last = find_last_rounds(steps_, model, length_);
   std::multimap<Round, uint32_t> in_order;
@@ -98,6 +101,9 @@ ByteView CircuitConverter::take(const Measurements& piece) {
     }
     if (std::ranges::max(piece.sweep_bits) > 1) throw Error("sweep bits must be 0 or 1, a byte each");
   }
+  if (!soft_ && !piece.flip_probabilities.empty())
+    throw Error("only a device that was opened for soft readout takes flip probabilities");
+  if (soft_) soft_->put(tape_.held(), piece.bits.size(), piece.flip_probabilities);
   tape_.append(piece.bits);
   ByteView rows = piece.sweep_bits;
   if (starts_shot) take_sweep_bits(rows);
@@ -140,7 +146,7 @@ bool CircuitConverter::convert(Round length, uint64_t lookahead, Outbox& outbox)
     } else if (const auto early = early_finals_.find(round); early != early_finals_.end()) {
       outbox.note({.parities = parities_, .final = early->second});
     }
-    outbox.add_round(defects, length);
+    outbox.add_round(soft_ ? soft_->take_round(defects, round, length) : defects, length);
     // The few rounds that tell an endless shot's length go together, so that no state needs to.
     if (length == length_) outbox.cut_if_large();
   }
@@ -159,7 +165,8 @@ void CircuitConverter::seal(Outbox& outbox) {
 }
 
 Bytes CircuitConverter::state() const {
-  return pack(State{steps_.fingerprint(), converted_, tape_.recent(), sweep_bits_, parities_});
+  return pack(State{steps_.fingerprint(), converted_, tape_.recent(), sweep_bits_, parities_,
+                    soft_ ? soft_->recent() : std::vector<uint32_t>()});
 }
 
 void CircuitConverter::restore(ByteView bytes, const Extent& last) {
@@ -168,6 +175,7 @@ void CircuitConverter::restore(ByteView bytes, const Extent& last) {
   State state = unpack<State>(bytes);
   converted_ = state.converted;
   tape_ = Tape(steps_.lookback(), state.recent);
+  if (soft_) soft_->restore(state.recent_chances);
   sweep_bits_ = std::move(state.sweep_bits);
   parities_ = std::move(state.parities);
   if (parities_.size() != all_observables_.size() ||

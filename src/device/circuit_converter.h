@@ -3,13 +3,15 @@
 #include "device/device.h"
 #include "device/outbox.h"
 #include "device/shot_steps.h"
+#include "device/soft_tape.h"
 
 namespace seamgrid::device {
 
 /// Converts the shots of one circuit. A call that throws `Error` for its input changes nothing.
 class CircuitConverter final : public Converter {
  public:
-  CircuitConverter(ShotSteps steps, const Model& model, Round shot_length);
+  /// `soft` is null unless the readout is.
+  CircuitConverter(ShotSteps steps, const Model& model, Round shot_length, std::unique_ptr<SoftTape> soft);
 
   // As in `Device`.
   void append(const Measurements& piece, Outbox& outbox);
@@ -40,6 +42,7 @@ class CircuitConverter final : public Converter {
   Words all_observables_;
 
   Tape tape_;
+  const std::unique_ptr<SoftTape> soft_;
   StepRunner runner_;
   uint64_t converted_ = 0;
   Bytes sweep_bits_;

@@ -9,12 +9,16 @@ namespace {
 
 using device::CircuitConverter;
 
-std::unique_ptr<CircuitConverter> make_converter(std::string_view text, const Model& model, Round length) {
+std::unique_ptr<CircuitConverter> make_converter(std::string_view text, const Model& model, Round length,
+                                                 std::optional<std::string_view> soft_dem) {
   const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
   try {
     device::ShotSteps steps(circuit, model, length);
     check_fits_kernel(model, length);
-    return std::make_unique<CircuitConverter>(std::move(steps), model, length);
+    auto soft = soft_dem ? std::make_unique<device::SoftTape>(
+                               device::SoftReadout(circuit, steps, *soft_dem, model, length))
+                         : nullptr;
+    return std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
   } catch (const Error& error) {
     throw Error("the circuit: {}", error.what());
   }
@@ -23,9 +27,10 @@ std::unique_ptr<CircuitConverter> make_converter(std::string_view text, const Mo
 }  // namespace
 
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
-               std::optional<Round> rounds_per_shot)
+               std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem)
     : DeviceStream(std::make_unique<device::Core>(
-          model, options, make_converter(circuit, model, rounds_per_shot.value_or(model.source_length())),
+          soft_dem ? device::model_for_soft_readout(model, options.rule.value_or(kDefaultRule)) : model,
+          options, make_converter(circuit, model, rounds_per_shot.value_or(model.source_length()), soft_dem),
           device::make_circuit_interpreter(model))) {}
 
 std::optional<Refusal> Device::append_measurements(const Measurements& piece, Duration timeout) {

@@ -11,6 +11,8 @@ struct Measurements {
   ByteView sweep_bits;
   /// If it is set, a piece that was lost or repeated on its way is noticed.
   std::optional<DevicePosition> at;
+  /// For each of `bits`, if the readout is soft: the chance that it is wrong, from 0 to ½.
+  std::span<const float> flip_probabilities;
 };
 
 /// Raw measurements in, and corrected observables out. See docs/device.md.
@@ -18,8 +20,11 @@ class Device final : public DeviceStream {
  public:
   /// `circuit` is the text of a Stim circuit, whose noise doesn't matter. `model` has its detectors and
   /// observables. Shots are as long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless.
+  ///
+  /// For soft readout (docs/soft-input.md), `soft_dem` is the text that `model` was compiled from. Each
+  /// piece's probabilities then replace the circuit's own readout noise.
   Device(std::string_view circuit, const Model& model, const DeviceOptions& options = {},
-         std::optional<Round> rounds_per_shot = {});
+         std::optional<Round> rounds_per_shot = {}, std::optional<std::string_view> soft_dem = {});
 
   /// Takes any number of measurements, which may run on into later shots. It takes none if it throws `Error`
   /// for them, or if the stream has no room within `timeout`. In process it never waits.

@@ -137,6 +137,7 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
     summarise(model, shot_length);
     return;
   }
+  loop_place_ = loop->place;
   shortest_ = own - loop->spare_strides * loop->stride_rounds;
   if (shot_length != kEndless &&
       (shot_length < shortest_ || (shot_length - shortest_) % loop->stride_rounds != 0)) {

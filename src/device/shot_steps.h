@@ -29,6 +29,10 @@ class ShotSteps {
   uint64_t endless_lookahead() const { return endless_lookahead_; }
   /// The length of an endless shot that ends after so many. Throws `Error` if none does.
   Round length_of(uint64_t measurements) const;
+  /// Of the endless shots.
+  Round shortest() const { return shortest_; }
+  /// Among the circuit's instructions, of the loop whose passes vary. Otherwise SIZE_MAX.
+  size_t loop_place() const { return loop_place_; }
 
  private:
   /// Finds all else from the slots and the folding.
@@ -42,7 +46,8 @@ class ShotSteps {
   std::vector<uint64_t> starts_{0};  ///< The measurements in all earlier slots, and last the total.
   uint64_t in_period_ = 0;
   uint64_t endless_lookahead_ = 0;
-  Round shortest_ = 0;  ///< Of the endless shots.
+  Round shortest_ = 0;
+  size_t loop_place_ = SIZE_MAX;
 };
 
 }  // namespace seamgrid::device

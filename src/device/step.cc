@@ -1,6 +1,7 @@
 #include "device/step.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/hash.h"
 #include "base/scratch.h"
@@ -33,6 +34,20 @@ uint64_t Step::fingerprint(uint64_t seed) const {
   for (const auto& [a, b] : sweeps) numbers.insert(numbers.end(), {a, b});
   for (const auto& [a, b] : inclusions) numbers.insert(numbers.end(), {a, b});
   return checksum(bits_of(numbers), seed);
+}
+
+std::vector<std::pair<uint32_t, uint32_t>> Step::readings() const {
+  std::vector<std::pair<uint32_t, uint32_t>> found;
+  const Term* term = terms.data();
+  for (uint32_t word = 0; word < words.size(); word++) {
+    for (const Term* const end = term + words[word].terms; term != end; term++) {
+      for (uint64_t lanes = term->mask; lanes != 0; lanes &= lanes - 1)
+        found.emplace_back(word * Tape::kWordBits + std::countr_zero(lanes),
+                           term->back - std::countr_zero(lanes));
+    }
+  }
+  std::ranges::sort(found);
+  return found;
 }
 
 std::vector<Step> make_steps(std::span<const circuit::Detector> detectors, std::span<const uint32_t> sizes,

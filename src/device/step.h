@@ -35,6 +35,8 @@ struct Step {
   bool operator==(const Step&) const = default;
 
   uint64_t fingerprint(uint64_t seed) const;
+  /// Each detector with each of its measurements, counted back from the step's end. Sorted.
+  std::vector<std::pair<uint32_t, uint32_t>> readings() const;
 };
 
 /// Cuts measurements `begin` up to `end` of a shot into a step for each of `sizes`, which count the

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "model/graph/chances.h"
 #include "model/graph/fold.h"
 #include "model/graph/kinds.h"
 #include "model/graph/round_noise.h"
@@ -141,6 +142,18 @@ bool may_mislead(const Sample& sample) {
                              sample.kinds.may_change_later);
 }
 
+Sample first_sample(const Dem& dem, Wanted wanted, Edition edition) {
+  // A text whose unrolled form is past the limits has nothing to agree with.
+  std::optional<Sample> sample =
+      dem.has_still_loop ? try_sample(dem, wanted, edition, kStimsPasses) : std::nullopt;
+  return sample ? *std::move(sample) : take_sample(dem, wanted, edition, StillLoops::kMerged, kStimsPasses);
+}
+
+/// Nothing unless it should replace the first.
+std::optional<Sample> unrolled_sample(const Dem& dem, Wanted wanted, const Sample& first) {
+  return may_mislead(first) ? try_sample(dem, wanted, first.edition, UINT64_MAX) : std::nullopt;
+}
+
 bool has_toss_up(const FlatDem& flat) {
   return std::ranges::any_of(flat.undetectable, [](const auto& entry) {
     return entry.second > 0.5 && entry.second <= kClearlyLikely;
@@ -149,12 +162,8 @@ bool has_toss_up(const FlatDem& flat) {
 
 NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Edition::kCurrent) {
   Dem dem = parse_dem(text);
-  // A text whose unrolled form is past the limits has nothing to agree with.
-  std::optional<Sample> sample =
-      dem.has_still_loop ? try_sample(dem, wanted, edition, kStimsPasses) : std::nullopt;
-  if (!sample) sample = take_sample(dem, wanted, edition, StillLoops::kMerged, kStimsPasses);
-  std::optional<Sample> unrolled =
-      may_mislead(*sample) ? try_sample(dem, wanted, edition, UINT64_MAX) : std::nullopt;
+  std::optional<Sample> sample = first_sample(dem, wanted, edition);
+  std::optional<Sample> unrolled = unrolled_sample(dem, wanted, *sample);
   const bool may_differ = unrolled || dem.has_still_loop || sample->differs_from_former ||
                           sample->kinds.differs_from_former || has_toss_up(sample->dem) ||
                           !sample->graph.rivals.empty() || dem.observable_count > kFormerObservables;
@@ -202,6 +211,14 @@ NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_nam
 
 NoisyModel compile_without_noise(std::string_view dem, std::string_view source_name) {
   return compile_named(dem, source_name, Wanted::kGraphAndSpacing);
+}
+
+EdgeChances compile_chances(std::string_view text) {
+  const Dem dem = parse_dem(text);
+  Sample sample = first_sample(dem, Wanted::kGraphAndNoise, Edition::kCurrent);
+  if (std::optional<Sample> unrolled = unrolled_sample(dem, Wanted::kGraphAndNoise, sample))
+    sample = *std::move(unrolled);
+  return find_chances(sample.dem, dem.observable_sets, sample.graph, sample.layers, sample.folding);
 }
 
 Blob read_dem_file(const Path& path) {

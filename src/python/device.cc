@@ -91,20 +91,25 @@ void bind_stream(nb::module_& module) {
 void bind_device(nb::module_& module) {
   bind_stream(module);
   bind_program(module);
+  bind_soft_decoder(module);
+  using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
-      .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>>(), nb::arg(),
-           nb::arg(), nb::arg(), nb::arg().none(), WithoutGil())
+      .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>,
+                    std::optional<std::string_view>>(),
+           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg().none(), WithoutGil())
       .def(
           "append",
           [](Device& self, const BitArray& bits, const std::optional<BitArray>& sweep_bits,
-             const std::optional<Place>& at, bool ends_shot, bool blocks) {
+             const std::optional<Place>& at, bool ends_shot, bool blocks,
+             const std::optional<Chances>& chances) {
             if (bits.ndim() > 1 && bits.size() != 0) self.check_row_width(bits.shape(bits.ndim() - 1));
-            const Measurements piece = piece_of(bits, sweep_bits, at);
+            Measurements piece = piece_of(bits, sweep_bits, at);
+            if (chances) piece.flip_probabilities = {chances->data(), chances->size()};
             return append_piece(piece, blocks, [&](Duration time) {
               return ends_shot ? self.end_shot(piece, time) : self.append_measurements(piece, time);
             });
           },
-          nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
+          nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg(), nb::arg().none());
 }
 
 }  // namespace seamgrid

@@ -7,6 +7,7 @@ namespace seamgrid {
 
 void bind_device(nb::module_& module);
 void bind_program(nb::module_& module);
+void bind_soft_decoder(nb::module_& module);
 
 /// A byte for each bit, in any shape.
 using BitArray = nb::ndarray<const uint8_t, nb::c_contig, nb::device::cpu>;

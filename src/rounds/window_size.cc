@@ -10,10 +10,13 @@ Round window_rounds(const Model& model) {
 }
 
 uint64_t coded_bytes(const Model& model, Round rounds) {
-  double defects = 0;
-  for (const RoundKind& kind : model.kinds()) defects = std::max(defects, expected_defects(kind));
-  constexpr double kBytesPerDefect = 2;
-  return static_cast<uint64_t>(std::min(rounds * (1 + defects) * kBytesPerDefect, 1e15));
+  // Soft readout shifts a sixth of a surface code's edges, and up to half of a repetition code's.
+  const double shifted = model.steering() == Steering::kWeights ? 0.6 : 0;
+  double items = 0;
+  for (const RoundKind& kind : model.kinds())
+    items = std::max(items, expected_defects(kind) + shifted * kind.first_absent());
+  constexpr double kBytesPerItem = 2;
+  return static_cast<uint64_t>(std::min(rounds * (1 + items) * kBytesPerItem, 1e15));
 }
 
 }  // namespace seamgrid

@@ -25,6 +25,7 @@ const EdgeGuidance& GuidanceFinder::find(uint32_t edge) {
   found_.offers.clear();
   if (part == Part::kHeralds) {
     found_.start_weights.fill(weighted_.weights[edge]);
+    found_.start_chances.fill(weighted_.chances[edge]);
   } else {
     sum_errors(edge, ~bit_of(part) | parts_.traits.tangled);
     find_offers();
@@ -54,6 +55,7 @@ void GuidanceFinder::sum_errors(uint32_t edge, PartSet guides) {
   }
   for (size_t set = 0; set < backed.size(); set++) {
     const double chance = unheralded - kTrustInGuide * backed[set];
+    found_.start_chances[set == 0 ? 0 : 1] = chance;
     found_.start_weights[set] =
         chance > 0 ? std::min<uint32_t>(weighted_.scale.weight(chance), kMaxWeight) : kMaxWeight;
   }

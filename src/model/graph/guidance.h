@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "model/edge_chances.h"
 #include "model/graph/buckets.h"
 #include "model/graph/parts.h"
 
@@ -15,7 +16,8 @@ struct EdgeGuidance {
   };
 
   GuidedWeights start_weights;
-  std::vector<Offer> offers;  ///< Only those that lower one of the start weights.
+  StartChances start_chances;  ///< Of the first of those, and of the last.
+  std::vector<Offer> offers;   ///< Only those that lower one of the start weights.
 };
 
 class GuidanceFinder {

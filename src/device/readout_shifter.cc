@@ -1,0 +1,80 @@
+#include "device/readout_shifter.h"
+
+#include "decode/kernel_model.h"
+
+namespace seamgrid::device {
+
+ReadoutShifter::ReadoutShifter(SoftReadout readout, const Model& model) : readout_(std::move(readout)) {
+  const KernelModel with_names(model);
+  const kernel::Tables& tables = with_names.kernel_tables();
+  const Round length = model.source_length();
+  for (Round round = 0; round < length; round++) {
+    rounds_.push_back(
+        {tables.round(round, length).layers, readout_.steps().measurements_before(round + 1, length),
+         find_ends(tables, round, length, round != 0), find_ends(tables, round, length, false)});
+  }
+}
+
+const ReadoutShifter::Ends* ReadoutShifter::find_ends(const kernel::Tables& tables, Round round, Round length,
+                                                      bool has_round_before) {
+  const Round first = round - (has_round_before ? 1 : 0);
+  const auto rows_of = [&](Round r) { return 2 * tables.round(r, length).layers * tables.layer_size(); };
+  const auto for_each_end = [&](const auto& add) {
+    for (Round r = first; r <= round; r++) {
+      const auto* const names = tables.at<std::array<uint32_t, 2>>(tables.round(r, length).names);
+      for (auto [source, item] : readout_.plan(r, length)) {
+        if (r != round)
+          source.measurement -= static_cast<int32_t>(readout_.steps().at(round, length).measurements);
+        for (const uint32_t name : names[shifted_edge(item)]) {
+          const uint32_t row = name / 16 - (r == round ? 0 : rows_of(r));
+          if (row < rows_of(round) && name != kernel::kOwnLane) add(row, End{source, name % 16});
+        }
+      }
+    }
+  };
+  const std::array<const void*, 4> key{&tables.round(round, length), &readout_.plan(round, length),
+                                       has_round_before ? &tables.round(first, length) : nullptr,
+                                       &readout_.plan(first, length)};
+  return &ends_.try_emplace(key, rows_of(round), for_each_end).first->second;
+}
+
+void ReadoutShifter::start(kernel::State& state, const float* chances) {
+  attach(state);
+  layers_.resize(state.layers);
+  for (size_t w = 0; w < state.windows.size(); w++) {
+    const kernel::BatchWindow& window = state.windows[w];
+    const kernel::BatchRound& last =
+        state.rounds[(w + 1 < state.windows.size() ? state.windows[w + 1].first_round : state.round_count) -
+                     1];
+    const uint32_t first = state.rounds[window.first_round].first_layer;
+    const float* shot = chances;
+    Round round = window.begin;
+    for (uint32_t layer = first; layer < last.first_layer + last.tables->layers;) {
+      const ShotRound& its = rounds_[round++];
+      const Layer each{layer == first ? its.ends_if_first : its.ends, shot + its.measurements_end,
+                       layer * state.tables->layer_size()};
+      for (const uint32_t end = layer + its.layers; layer < end;) layers_[layer++] = each;
+      if (round != rounds_.size()) continue;
+      round = 0;
+      shot += its.measurements_end;
+    }
+  }
+}
+
+void ReadoutShifter::look_up(const kernel::State& state, std::span<const uint32_t> positions,
+                             RowShifts* shifts) {
+  const HalfPass pass = state.weighting->pass;
+  const int place = shift_place(takes_guided_shifts(pass.guides));
+  const Divisor by_layer_size = state.tables->by_layer_size;
+  const SoftReadout::Reader read = readout_.reader();
+  for (const Layer* const layers = layers_.data(); const uint32_t position : positions) {
+    const Layer layer = layers[by_layer_size.divide(position)];
+    RowShifts& row = *shifts++;
+    row.fill(-kLeastShift);
+    for (const End& end :
+         (*layer.ends)[kernel::name_in_both_parts(pass.part, 16 * (position - layer.round_start)) / 16])
+      row[end.lane] = (read(end.source, layer.chances_end) >> place) % (1 << kShiftBits);
+  }
+}
+
+}  // namespace seamgrid::device

@@ -1,0 +1,79 @@
+#include "device/soft_decoder.h"
+
+#include "base/error.h"
+#include "base/scratch.h"
+#include "decode/schedule.h"
+#include "device/readout_shifter.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid {
+
+SoftDecoder::SoftDecoder(const circuit::Circuit& circuit, std::string_view dem, const Model& hard, Rule rule)
+    : tables_(hard),
+      decoder_(tables_, rule),
+      length_(hard.source_length()),
+      detectors_(whole_shot_detectors(hard)),
+      measurements_(circuit.counts.measurements) {
+  const Model steered = device::model_for_soft_readout(hard, rule);
+  shifter_ = std::make_unique<device::ReadoutShifter>(
+      device::SoftReadout(circuit, {circuit, hard, length_}, dem, hard, length_), steered);
+  // So many should stay in the cache.
+  constexpr size_t kBatchMeasurements = 1 << 16;
+  batch_size_ = std::clamp<size_t>(kBatchMeasurements / measurements_, 1, decoder_.shots_together(length_));
+  if (segment_at(hard.windowing(), length_, 0).end != length_) batch_size_ = 1;
+  decoder_.kernel().before_each_run(
+      [this](kernel::State& state) { shifter_->start(state, &chances_[first_decoded_ * measurements_]); });
+}
+
+SoftDecoder::~SoftDecoder() = default;
+
+template <class Number>
+void SoftDecoder::add_shot(ByteView detectors, std::span<const Number> chances) {
+  SG_CHECK(chances.size() == measurements_ && detectors_ <= 8 * detectors.size() &&
+           shots_.size() < batch_size_);
+  const size_t first = shots_.size() * measurements_;
+  device::copy_flip_chances(chances, room_in(chances_, first + measurements_) + first);
+  shots_.push_back(detectors);
+}
+template void SoftDecoder::add_shot(ByteView, std::span<const float>);
+template void SoftDecoder::add_shot(ByteView, std::span<const double>);
+
+RoundsView SoftDecoder::start_shot(size_t shot) {
+  first_decoded_ = shot;
+  return splitter_.split(model(), length_, 0, length_, shots_[shot]);
+}
+
+bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
+  const bool is_flat = decoder_.takes_flat(length_);
+  defects_.clear();
+  for (size_t shot = 0; shot < shots_.size(); shot++) {
+    if (is_flat) {
+      uint32_t* const listed = room_in(listed_, detectors_ + kListSlack);
+      defects_.add_round({listed, list_set_bits(shots_[shot], 0, detectors_, listed)});
+    } else {
+      defects_.add_rounds(start_shot(shot));
+    }
+  }
+  first_decoded_ = 0;
+  return is_flat ? decoder_.predict_flat(length_, defects_, observables)
+                 : decoder_.predict_together(length_, defects_, observables);
+}
+
+size_t SoftDecoder::predict(std::span<uint64_t> observables) {
+  const size_t words = model().observables(0).size();
+  size_t explained = predict_together(observables) ? shots_.size() : 0;
+  while (explained < shots_.size() &&
+         decoder_.predict(length_, start_shot(explained), observables.subspan(explained * words, words)))
+    explained++;
+  shots_.clear();
+  return explained;
+}
+
+std::optional<RoundLists> SoftDecoder::correct() {
+  RoundLists edges;
+  const bool is_explained = decoder_.decode(length_, start_shot(0), edges);
+  shots_.clear();
+  return is_explained ? std::optional(std::move(edges)) : std::nullopt;
+}
+
+}  // namespace seamgrid

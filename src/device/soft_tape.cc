@@ -1,0 +1,53 @@
+#include "device/soft_tape.h"
+
+#include <bit>
+
+#include "base/error.h"
+#include "base/scratch.h"
+
+namespace seamgrid::device {
+
+SoftTape::SoftTape(SoftReadout readout)
+    : readout_(std::move(readout)), chances_(readout_.steps().lookback()), cursor_(chances_.size()) {}
+
+void SoftTape::put(uint64_t held, size_t measurements, std::span<const float> chances) {
+  if (chances.size() != measurements) {
+    throw Error("the readout is soft, so {} measurements need as many flip probabilities, not {}",
+                measurements, chances.size());
+  }
+  const size_t kept = readout_.steps().lookback() + held;
+  if (const size_t unneeded = cursor_ + held - kept; unneeded > kept) {
+    std::copy_n(chances_.data() + unneeded, kept, chances_.data());
+    cursor_ -= unneeded;
+  }
+  chances_.resize(std::max(chances_.size(), cursor_ + held + measurements));
+  copy_flip_chances(chances, chances_.data() + cursor_ + held);
+}
+
+std::span<const uint32_t> SoftTape::take_round(std::span<const uint32_t> defects, Round round,
+                                               Round shot_length) {
+  const SoftReadout::Plan& plan = readout_.plan(round, shot_length);
+  cursor_ += readout_.steps().at(round, shot_length).measurements;
+  uint32_t* const items = room_in(items_, defects.size() + plan.size());
+  uint32_t* next = std::copy_n(defects.data(), defects.size(), items);
+  const SoftReadout::Reader read = readout_.reader();
+  const float* const end = chances_.data() + cursor_;
+  for (const auto& [source, item] : plan) *next++ = item + read(source, end);
+  return {items, next};
+}
+
+std::vector<uint32_t> SoftTape::recent() const {
+  std::vector<uint32_t> bits;
+  for (size_t at = cursor_ - readout_.lookback(); at < cursor_; at++)
+    bits.push_back(std::bit_cast<uint32_t>(chances_[at]));
+  return bits;
+}
+
+void SoftTape::restore(std::span<const uint32_t> recent) {
+  if (recent.size() > cursor_) throw Error("its last note is malformed");
+  std::vector<float> chances;
+  for (const uint32_t bits : recent) chances.push_back(std::bit_cast<float>(bits));
+  copy_flip_chances(chances, chances_.data() + cursor_ - chances.size());
+}
+
+}  // namespace seamgrid::device

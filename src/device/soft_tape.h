@@ -1,0 +1,30 @@
+#pragma once
+
+#include "device/soft_readout.h"
+
+namespace seamgrid::device {
+
+/// The chances of wrong readout that go with a `Tape`'s measurements, around the same cursor.
+class SoftTape {
+ public:
+  explicit SoftTape(SoftReadout readout);
+
+  /// Replaces all after the first `held`. Throws `Error` unless there is one from 0 to ½ for each
+  /// measurement.
+  void put(uint64_t held, size_t measurements, std::span<const float> chances);
+  /// Moves past the round's step, and gives its defects and then its shifts, until the next call.
+  std::span<const uint32_t> take_round(std::span<const uint32_t> defects, Round round, Round shot_length);
+
+  /// The bits of those before the cursor that later rounds read. Most circuits have none.
+  std::vector<uint32_t> recent() const;
+  /// Throws `Error` if they are malformed.
+  void restore(std::span<const uint32_t> recent);
+
+ private:
+  SoftReadout readout_;
+  std::vector<float> chances_;
+  size_t cursor_;  ///< Invariant: it is at least the steps' lookback.
+  std::vector<uint32_t> items_;
+};
+
+}  // namespace seamgrid::device
