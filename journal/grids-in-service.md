@@ -54,7 +54,7 @@ meet cold memory. With other programs on the same cores, the pool's own time had
 One d=51 stream was then late in 10 of 56 windows during the 50 s after two nodes returned, on calm hosts. Under the night, each unit's memory grew by 7 to 18 MB past the 16 that it touches at its start. That is four to nine fresh huge pages, at 8 ms each there,
 and a rare window takes about that long to visit every unit. Units now touch 32 MB, and grow by 2 at most. We inferred this cause, and didn't see it on those machines.
 
-Decoding ahead of a window's last round could do only the unpacking and the first part's pairing, a fifth of the work, since a cluster may span the window. We didn't build it.
+Decoding ahead of a window's last round could do only the unpacking and the first part's pairing, a fifth of the work, since a cluster may span the window. That guess was wrong: see [legs.md](legs.md).
 
 ## Very large windows
 
