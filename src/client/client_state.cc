@@ -2,14 +2,10 @@
 
 #include "base/hash.h"
 #include "base/random.h"
+#include "client/full_loop.h"
 #include "control/credentials.h"
 
 namespace seamgrid {
-namespace {
-
-constexpr double kFullLoop = 0.5;
-
-}  // namespace
 
 ClientState::ClientState(const ClusterFile& cluster, ClientOptions options)
     : cluster_(cluster),
@@ -39,7 +35,7 @@ ClientState::SharedLoop& ClientState::choose_loop(const StreamRecord& stream, do
     if (loop.load + std::min(load, kFullLoop / 2) <= kFullLoop) return loop;
   }
   if (loops_.size() >= options_.most_loops) return *std::ranges::min_element(loops_, {}, &SharedLoop::load);
-  return loops_.emplace_back(SharedLoop{start_thread(ClientThread::Pace::kThrifty)});
+  return loops_.emplace_back(SharedLoop{start_thread(ClientThread::Pace::kOverflow)});
 }
 
 std::shared_ptr<ClientThread> ClientState::thread_of(const StreamRecord& stream, double load) {

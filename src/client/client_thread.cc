@@ -63,8 +63,9 @@ void ClientThread::count_batch() {
 
 void ClientThread::set_period() {
   const double seconds = to_seconds(loop_.now() - std::exchange(counted_from_, loop_.now()));
+  const size_t streams = pace_ == Pace::kOverflow ? SIZE_MAX : core_.streams();
   const Duration period =
-      turn_period(static_cast<double>(std::exchange(batches_, 0)) / seconds, links_, core_.streams());
+      turn_period(static_cast<double>(std::exchange(batches_, 0)) / seconds, links_, streams);
   loop_.set_least_period(period);
   counting_ = period != Duration();
   if (counting_) clock_timer_->set(loop_.now() + kCountFor);

@@ -13,7 +13,8 @@ namespace seamgrid {
 class ClientThread {
  public:
   enum class Pace : uint8_t {
-    kThrifty,  ///< Under load it turns on a clock, and its links rest.
+    kThrifty,   ///< Under load it turns on a clock, and its links rest.
+    kOverflow,  ///< The same, and it counts as crowded, since it takes what a full loop leaves.
     kPrompt,
   };
 

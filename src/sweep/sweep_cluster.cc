@@ -7,13 +7,14 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "client/full_loop.h"
 #include "control/administration.h"
 #include "control/local_cluster.h"
 
 namespace seamgrid {
 namespace {
 
-/// Enough of the client's threads that each is at most half busy. More would only send smaller messages.
+/// Enough of the client's threads that none is full. More would only send smaller messages.
 size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& entries) {
   const size_t most = std::clamp<size_t>(usable_cores() / 4, 1, 8);
   const size_t copies = cluster.replicas != 0 ? cluster.replicas : cluster.nodes.size();
@@ -25,7 +26,7 @@ size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& e
     busy += entry.count *
             BatchSchedule(plan, Time(), std::nullopt).client_load(copies, !cluster.credentials.empty());
   }
-  return static_cast<size_t>(std::min(1 + 2 * busy, static_cast<double>(most)));
+  return static_cast<size_t>(std::min(1 + busy / kFullLoop, static_cast<double>(most)));
 }
 
 /// The nodes of killed sweeps died with them. Their tallies are saved up to the last seconds, which aren't

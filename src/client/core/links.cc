@@ -13,9 +13,9 @@ constexpr Duration kRejectionIsFinal = std::chrono::seconds(1);
 constexpr Duration kUnusedFor = std::chrono::seconds(10);
 constexpr Duration kInUseFor = std::chrono::seconds(1);
 
-/// So many bytes cost more than the packet that carries them, and end a link's rest. Larger bursts only
-/// queue.
-constexpr size_t kWorthAPacket = size_t{12} << 10;
+/// So many bytes cost more than the packet that carries them, and end a link's rest. By the next turn they
+/// might need two of the largest.
+constexpr size_t kWorthAPacket = size_t{32} << 10;
 
 /// A trial of a relay is an empty append, with its number in a pass that no writer reaches.
 constexpr uint32_t kFirstTrialPass = 0xFFFE'0000;

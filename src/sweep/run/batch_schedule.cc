@@ -133,11 +133,13 @@ double BatchSchedule::batch_rate() const {
 }
 
 double BatchSchedule::client_load(size_t replicas, bool has_tls) const {
-  // CPU seconds for each copy that is sent, with its replies.
-  constexpr double kForABatch = 8e-6;
+  // In CPU seconds. All but the first are for each copy that is sent, with its replies.
+  constexpr double kForABatch = 14e-6;
+  constexpr double kForACopy = 3e-6;
   const double for_a_defect = has_tls ? 0.8e-9 : 0.3e-9;
   const double defects = plan_.entry.rate.value_or(0) * plan_.device->peak_defects;
-  return static_cast<double>(replicas) * (kForABatch * batch_rate() + for_a_defect * defects);
+  return kForABatch * batch_rate() +
+         static_cast<double>(replicas) * (kForACopy * batch_rate() + for_a_defect * defects);
 }
 
 Round BatchSchedule::window_end_after(Round round) const {

@@ -104,6 +104,7 @@ void Workers::ring() {
 }
 
 void Workers::work(Sleeper& self, StallLog& stalls) {
+  Time last_start;  // What has waited since before then was in that task's stall.
   for (Lock lock(mutex_); !stopping_;) {
     look();
     const Time now = Clock::now();
@@ -120,7 +121,7 @@ void Workers::work(Sleeper& self, StallLog& stalls) {
                             next_look_.load() > std::max(tasks_.front().due, now) + tick_);
     lock.unlock();
     if (needs_help) ring();
-    stalls.begin(timed.due);
+    stalls.begin(std::max(timed.due, std::exchange(last_start, now)));
     run(std::move(timed));
     stalls.end("a worker's task");
     lock.lock();
