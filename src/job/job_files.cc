@@ -9,6 +9,7 @@
 #include "base/file_id.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "base/slow_remover.h"
 #include "catalog/spread.h"
 #include "control/disk_room.h"
 
@@ -136,7 +137,7 @@ void JobFiles::tidy(const JobRun& run) const {
   }
   std::error_code left_for_later;
   for (const Path& path : std::vector<Path>(fs::directory_iterator(folder_of(run.tag), left_for_later), {})) {
-    if (!kept.contains(path.filename())) fs::remove(path, left_for_later);
+    if (!kept.contains(path.filename())) remove_slowly(path);
   }
 }
 
@@ -218,13 +219,9 @@ void JobFileUpload::end_piece() {
 }
 
 void JobFileUpload::send(Blob piece) {
-  if (file_.bytes == 0) {  // Or each silent node that is chosen would cost a save's whole timeout.
-    std::map<NodeId, Member> asked = nodes_;
-    {
-      const std::lock_guard lock(mutex_);
-      std::erase_if(asked, [&](const auto& node) { return failed_.contains(node.first); });
-    }
-    for (const auto& [id, answer] : client_.ask_all<EtcdReport>(asked, EtcdReportRequest{}, kPromptWithin)) {
+  // Or each silent node that is chosen would cost a save's whole timeout.
+  if (!std::exchange(has_surveyed_, true)) {
+    for (const auto& [id, answer] : client_.ask_all<EtcdReport>(nodes_, EtcdReportRequest{}, kPromptWithin)) {
       if (!answer.reply) note_failure(id);
     }
   }

@@ -99,6 +99,7 @@ class JobFileUpload {
   const bool nodes_copy_;
   std::mutex mutex_;
   std::set<NodeId> failed_;  ///< They are tried last. `mutex_` guards it.
+  bool has_surveyed_ = false;
   Bytes piece_;
   JobFile file_;
   std::deque<std::future<std::string>> sending_;  ///< The pieces that follow those of `file_`.

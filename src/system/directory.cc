@@ -1,6 +1,7 @@
 #include "system/directory.h"
 
 #include "base/error.h"
+#include "base/slow_remover.h"
 
 namespace seamgrid {
 namespace {
@@ -38,9 +39,7 @@ bool Directory::exists(const std::string& name) const {
 }
 
 void Directory::remove(const std::string& name) {
-  std::error_code error;
-  fs::remove(path_ / name, error);
-  check(error, "remove", path_ / name);
+  check(remove_slowly(path_ / name), "remove", path_ / name);
 }
 
 }  // namespace seamgrid

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "base/slow_remover.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -228,7 +229,7 @@ void SegmentFiles::recycle(uint64_t segment) const {
     if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, path_of_spare(spare).c_str(), RENAME_NOREPLACE) == 0)
       return;
   }
-  unlink(path.c_str());
+  remove_slowly(path);
 }
 
 Fd SegmentFiles::open_or_wait(const Path& path, int flags) const {
