@@ -131,13 +131,13 @@ ClusterStatus Administration::status() const {
 
 Catalog Administration::change(CatalogChange change) const {
   Catalog catalog = change_once(client_, cluster_.members(), std::move(change));
-  const auto behind = [&](const auto& node) {
-    const std::optional<EtcdReport>& etcd_report = node.second.reply;
-    return etcd_report && !etcd_report->lost_quorum && etcd_report->revision < catalog.revision;
-  };
+  std::map<NodeId, Member> behind = catalog.members;
   for (const Time deadline = Clock::now() + 10s; Clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
-    if (std::ranges::none_of(client_.ask_all<EtcdReport>(catalog.members, EtcdReportRequest{}, 1s), behind))
-      break;
+    for (const auto& [id, answer] : client_.ask_all<EtcdReport>(behind, EtcdReportRequest{}, 1s)) {
+      const std::optional<EtcdReport>& report = answer.reply;
+      if (!report || report->lost_quorum || report->revision >= catalog.revision) behind.erase(id);
+    }
+    if (behind.empty()) break;
   }
   return catalog;
 }

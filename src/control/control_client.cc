@@ -1,6 +1,24 @@
 #include "control/control_client.h"
 
+#include <random>
+
+#include "base/random.h"
+
 namespace seamgrid {
+namespace {
+
+constexpr Duration kPromptWithin = std::chrono::milliseconds(250);
+
+/// None of a small cluster's.
+std::map<NodeId, Member> a_few_of_many(const std::map<NodeId, Member>& nodes) {
+  constexpr size_t kFew = 3;
+  std::map<NodeId, Member> few;
+  if (nodes.size() > 3 * kFew)
+    std::ranges::sample(nodes, std::inserter(few, few.end()), kFew, std::mt19937_64(random_id()));
+  return few;
+}
+
+}  // namespace
 
 std::string ControlClient::Link::post(const ControlRequest& request, Duration timeout) {
   HttpReply reply = http_.post(fmt::format("/control/{}", kControlVersion),
@@ -21,6 +39,15 @@ std::map<NodeId, EtcdReport> ControlClient::survey(const std::map<NodeId, Member
 Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const {
   using std::chrono::seconds;
   const Time deadline = Clock::now() + seconds(30);
+  // Each node that is asked costs a handshake, and one that is silent costs the whole patience.
+  for (const auto& [id, answer] :
+       ask_all<EtcdReport>(a_few_of_many(nodes), EtcdReportRequest{}, kPromptWithin)) {
+    try {
+      if (answer.reply && !answer.reply->lost_quorum) return ask<Catalog>(nodes.at(id), change, seconds(10));
+    } catch (const Unavailable&) {
+      break;
+    }
+  }
   for (Duration patience = seconds(1);;) {
     const Time asked = Clock::now();
     std::string failure = "no node answers; is the cluster running?";
