@@ -45,6 +45,13 @@ after 8 s, where the old code took 1.2. With the median of three trips of the le
 | Feed the replica at once, and let the release pass its gap, so that nothing is copied | It is the floor, but logs would have gaps, and an unread stream needs the paced copy anyway. |
 | Take any slow answer at the least window as the new usual | On paper, two returning nodes then outbid each other without end. |
 
+## A rack of 25 machines
+
+Five nodes with 625 streams each came back together. In the next second each survivor sent about 44 MB of copies, and most of their loops spent 60 to 260 ms in turns of over 20 ms, where they had spent 0 to 50. Six were shunned within 6 s.
+So the pace had held nothing back. On local nodes with few bytes to copy, a return's questions alone take a survivor's loop about 25 ms, in two bursts.
+
+The pace takes its usual answer from its first three trips, which wait behind those questions, and kept it for 2 s. Its periods now start at 250 ms, and double. That cause is inferred: a unit test shows it, and no trace of those machines does.
+
 ## A paused peer
 
 Fetches from a paused peer filled all 12 places for the 400 ms in which it still seemed lively. Each peer now has four places of its own, and a voter turns to another once a peer has been silent

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/backoff.h"
@@ -27,6 +28,9 @@ struct RepairPolicy {
   /// The pace starts afresh this often, with a few round trips of the least pieces. Their median is what an
   /// answer takes anyway. The least would make a noisy network seem full.
   static constexpr Duration kPeriod = Ms(2000);
+  /// The periods double from this. A node that returns asks about all its streams at once, so its first
+  /// answers take many times the usual.
+  static constexpr Duration kFirstPeriod = Ms(250);
   static constexpr size_t kQuietTrips = 3;
 
   /// A peer that has given no answer for this long, and four times what its last one took, is passed over.
@@ -55,7 +59,8 @@ class FetchPace {
     const bool goes_on = now < period_end_ + Policy::kPeriod;
     const Duration queue = std::exchange(has_lost_ground_, false) ? 4 * queue_ : queue_ / 2;
     queue_ = goes_on ? std::clamp(queue, Policy::kQueue, Policy::kLongestAnswer) : Policy::kQueue;
-    period_end_ = now + Policy::kPeriod;
+    period_ = goes_on ? std::min(2 * period_, Policy::kPeriod) : Policy::kFirstPeriod;
+    period_end_ = now + period_;
     window_ = least_window();
     quiet_trips_.clear();
     trip_ = {now};
@@ -106,6 +111,7 @@ class FetchPace {
   const size_t most_bytes_;
   size_t window_ = least_window();  ///< The bytes of all fetches under way.
   Trip trip_;
+  Duration period_ = Policy::kFirstPeriod / 2;
   Time period_end_;
   std::vector<Duration> quiet_trips_;  ///< The quickest answer of each, in order.
   Duration queue_ = Policy::kQueue;    ///< What copies may add to the usual answer.

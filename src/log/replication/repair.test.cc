@@ -1,3 +1,4 @@
+#include "log/replication/fetch_pace.h"
 #include "log/sim/scenario.testing.h"
 
 namespace seamgrid::roundlog::sim {
@@ -61,6 +62,22 @@ TEST_F(BusyRepair, AReplicaIsFedAsSoonAsItVotes) {
     }
   }
   EXPECT_EQ(votes_since.size(), streams.size());
+}
+
+TEST(FetchPace, SoonForgetsThatItsFirstAnswersWereSlow) {
+  constexpr double kBytesPerSecond = 20e6;
+  FetchPace pace(size_t{1} << 20);
+  const Time start(1h);
+  Duration longest_queue{};
+  for (Time now = start; now < start + 2s;) {
+    pace.review(now);
+    const Duration queue = from_seconds(static_cast<double>(pace.bytes(1)) / kBytesPerSecond);
+    if (now > start + 500ms) longest_queue = std::max(longest_queue, queue);
+    const Time asked = std::exchange(now, now + queue + (now < start + 150ms ? 60ms : 5ms));
+    pace.on_answer(asked, now, /*was_cut_short=*/true);
+  }
+  EXPECT_GT(longest_queue, RepairPolicy::kQueue);
+  EXPECT_LT(longest_queue, 3 * RepairPolicy::kQueue);
 }
 
 }  // namespace
