@@ -63,7 +63,53 @@ A run with the stagger, on the same cores while the host's load was about 70, wa
 | Off | 5.6, 5.7, 5.6 | 130, 123, 122 | 6,202, 5,343, 5,624 | 13.1, 13.2, 12.9 |
 | On | 5.4, 5.7, 5.1 | 23, 26, 24 | 0, 749, 25 | 15.0, 15.2, 14.2 |
 
-So one run of three holds with it, and none without, where most streams are late at the stop. It smooths the load, and makes the service no quicker. The short spells that remain aren't traced.
+So one run of three holds with it, and none without, where most streams are late at the stop. It smooths the load, and makes the service no quicker.
+
+## What was still late
+
+565ca45, on 32 quiet EPYC cores with one disk, fresh seeds, and `SEAMGRID_STALL_MS=15`:
+
+| Nodes, share of the rates | To the clocks, s | p99 lag, ms | Streams over 50 ms | Busiest threads |
+|---|---|---|---|---|
+| Five, a hundredth, 20 s | 4.9, 4.9, 4.8 | 17, 19, 16 | 18, 364, 0 | Loops 0.5 |
+| One, a twentieth, 12 s | 5.2, 4.7, 4.4 | 7,111, 7,733, 971, with refusals | Over 8,000 | The loop 0.98, the pool's 0.8, a client's 0.6 to 0.8 |
+
+One node fails for want of its loop. On five, every late round came in the 2 s of the stop, while all five journals waited 45 to 74 ms for one sync.
+
+**Wrong guess: the last cursors,** which raise the bytes written only two or three times. At the stop all rounds are released, so each journal shrinks, and unlinks what two spare files can't take.
+The same follows any backlog, on all of a stream's replicas at once, and a job's end frees its models too. Beside a writer that syncs 64 KB each millisecond, on ext4 with `discard`:
+
+| Five files of 64 MB, three runs | The longest sync, ms |
+|---|---|
+| Left alone | 7, 5, 6 |
+| Unlinked | 49, 70, 80 |
+| Each cut by 1 MB every 20 ms | 13, 41, 18 |
+
+`SlowRemover` does the last, at half that pace. More spare files would only move the threshold, and keep the room for good.
+
+## Models once on a disk
+
+A job's model was inside `jobs/`, and again in `models/`. `submit` sent five copies itself, which took 6 s of its 12 on 25 machines.
+
+| Option | Verdict |
+|---|---|
+| Compress the pieces | zstd gives 3.5 to 4.3 times, but unpacks at 600 MB/s, which is slower than a disk. LZ4 gives 1.9. |
+| The store points into the job's pieces | Another stream may come to use that model, and would lose it when the job ends. |
+| The generator maps the store's file | A takeover would wait for the disk, and a bad sector would kill it. |
+| **A model is a piece, which the store links to** | Both are named by their SHA-256, and either name may go first. |
+
+Three local nodes and the big night's 75 MB of devices, three runs each in turn. One node is killed, and started again with those files out of the page cache.
+
+| | Before | After |
+|---|---|---|
+| On its disk, MB | 141 | 75 |
+| Read on its return, MB | 141 to 142 | 75 to 76 |
+| Its generator's peak, MB | 232 to 233 | 128 to 137 |
+| CPU s in the first 6 s: the generator | 0.42 to 0.46 | 0.31 to 0.42 |
+| The node | 1.55 to 1.64 | 1.49 to 1.63 |
+
+**Wrong guess: that reading and hashing keep a returning node's cores busy.** The largest part is building the kernel's tables. A generator that joins a running job now loads on one thread.
+A large piece is sent once, and nodes copy it from each other, four from each at a time. That also spares the lead 41 copies of a result.
 
 ## A whole night
 
@@ -78,10 +124,13 @@ By reading: late spells, lists of generators and timelines were bounded already,
 | Disk, MB | 1,269 | 2,388 | 2,388 | 2,388 | 2,388 | 2,388 |
 | Median of each second's worst lag, ms | 14.8 | 15.1 | 14.6 | 28.0 | 14.5 | 14.0 |
 
-Memory was still rising, though more slowly. The two hours haven't been run.
+Memory was still rising, though more slowly. Heap profiles of a run of 9 minutes, with 36 faults and 36 other jobs, showed no leak. From its second minute to its last, a generator gained 7 MB, of scratch space and histograms, and a node 12 MB of batches in memory.
+But a node's size swung by 40 MB and more, and the profiles caught the scrubs with 12 and 24 MB of fresh memory, into which they read whole files. They now use 128 KB.
+
+Twelve simulated hours, with a fault each minute, took 8 minutes. The largest journal was the same in both halves. In one simulated hour the heap gained 12 MB, of which 11 were the checker's history.
+`far_rounds.test.cc` draws, decodes and checks rounds around 2^31, 2^32, shot 2^32 and 10^13.
 
 ## Not done
 
-- A machine holds a model twice, in its generator and in its units' store, and has it twice on disk. A returning node reads both.
-- 25 nodes with TLS on four cores took 74 s to start the job, and then lost etcd's quorum for want of CPU. Every node that has lost it asks every other, with a new handshake each time, which deepens such an overload.
+- A machine has a model twice in memory: in its generator, and in its units' store.
 - The loop still visits all its streams when it reads the catalog whole, after a recovery, and while it turns clients away. It copies all their ids for each report, and every 5 s.
