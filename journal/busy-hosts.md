@@ -51,6 +51,18 @@ The storm needs a cluster that is *nearly* large enough. There the median machin
 - Half of the work is still late in the second row, where a perfect split has none. A capacity that is learned from lateness has to be late now and then. These toys report no speed, which real nodes do.
 - The third row is a little worse than before. Nothing can hold there.
 
+A second look found that the falling capacity did more harm than good here. Each row adds to the one above, on one seed.
+
+| Takeovers, and work late | Room of 1.1 | Room of 1.24 |
+|---|---|---|
+| As it then stood | 97, 72% | 132, 64% |
+| No falling capacity; and all stay needed while any is overloaded | 14, 27% | 84, 23% |
+| Only machines above the mean give streams | 14, 42% | 204, 23% |
+| One that was over its share before it was late isn't shunned; a late one evens out with less slack | 14, 21% | 37, 23% |
+
+The third row changed only the order of moves, so the second was partly luck. The log showed the two fullest machines shunned, then the next two, and so on. The last row has 0 to 37 takeovers and 21 to 24% on eight seeds.
+What is left is the weak machine's own share. If the toys tell their speeds, as nodes do, nothing is late or moves after the first minute.
+
 ## Three of five
 
 A third machine may be shunned if it and two others are seen to stall, against the second best.
@@ -74,7 +86,25 @@ In the next run, on worse hosts, they were no longer the worst streams. It didn'
 
 That run and the next moved their heaviest streams 15 times each. **Wrong guess:** that evening out by speed oscillates. The logs show a machine that lost 36% of its time, with a lateness of 0.00 whenever it had no streams.
 It was shunned seven times in one run. Worst was when it gave its place to one that had reached 0.07: it got all of that one's streams at once, and lag rose to 2.7 s.
-One that has relapsed now stays out while its ticks are delayed, unless others reach 0.25. That has run only on toy generators.
+One that has relapsed now stays out while its ticks are delayed, unless others reach 0.25. In the simulator, `crowded_host` imitates such a machine: random stops of up to 10 ms, and some of 20 to 80 ms while it has streams.
+With two of five losing 30 and 45%, 35 hand-overs and 0.24% of late corrections followed in the 15 s after they were first emptied, and none of either in the next 20 s.
+
+## When CPU time is short
+
+Two runs on 25 virtual machines lost a rack while two other machines were slowed by 40%. Their units were a quarter busy in calm, which is over half of all CPU time.
+
+| What was seen | Cause | Cure |
+|---|---|---|
+| Streams went back to a slowed machine, and stayed | By reading, since the log ended early: one of the other three paused, the slowed one was an heir, and lost its place | One that still stutters inherits nothing and isn't freed. A long stall counts no more than one of 90 ms does, for each second. |
+| Two machines of five had all the streams, with lags of seconds | Three were shunned | A third goes only if two have room. |
+| Lags of 1 to 2 s at a takeover | Probably that a late machine sent no batons | It sends them. |
+| 15 machines carried everything, while some that lost 2 to 5% of their time stayed empty for minutes | A hiccup of 0.06 emptied one, and each relapse doubled its time | See below. |
+| Five or six more were shunned just after the loss, and after the return | A full machine's loops wait for cores, which looks like a busy host | The same |
+
+At 5.6 of 8 cores 0.1% of the rounds were late, and at 6.5 it was 1 to 4%. Those are units that are about 31 and 39% busy. So emptying a mediocre machine is free below that knee, and costs more than it gains above it.
+There it now lowers its share by degrees, and only one that is far behind is shunned. Unlike the capacity that was dropped above, this one stops at half, and returns at once under overload.
+
+**Wrong guess:** that all or nothing is about right, since a machine is shunned when its streams have suffered about what a move costs. That left out what the others pay.
 
 ## Grey failures on one host
 

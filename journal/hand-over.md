@@ -54,6 +54,20 @@ Spare batons cost a machine at most 500 cursors a second, of up to 4 KB. Their C
 - **A wrong guess:** that a kill took 270 ms. The report counted from the last new round on the voter's replica, and forgot the last claim.
 - **The new faults found an old bug.** A client gave a new stream's model to one node, and asked only that one again. If the replicas couldn't reach it, the stream never opened. The client now asks the next node.
 
+## The longest gap
+
+On five virtual machines a power loss gave a `longest_delivery_gap_ms` of 638 to 739. But the streams delivered again after 385 to 434 ms, which is `moves.longest_gap_ms`.
+The rest is the baton's age: the dead generator's last deliveries die with it, so the report counts from the last that it knows of.
+
+| Change | It saves, by reckoning |
+|---|---|
+| A generator votes at the tick when its patience ends, not at its next beat | 25 ms on average |
+| Batons every 100 ms, from 200, and after 4,096 defects, from 16,384; one mail for each heir | 100 to 250 ms of the reported gap |
+| A new heir gets the last baton at once | Up to a second, for streams whose heir had just changed |
+| Not taken: a patience of 200 ms | 50 ms. Hosts pause machines for that long, and a takeover then costs more than waiting. |
+
+A hand-over takes about three commits, so at 13 ms each some pass 50 ms. That costs a stream a few hundredths of a second, unless a long window ends just then. So such a stream now waits until that window is delivered. None of these was timed by itself.
+
 ## Checks
 
 1,000 seeds of `GreyStories` ended with an undisturbed run's counts, through 3,790 hand-overs and 6,191 takeovers. They ran before the last change of the bounds, and the simulator has no spare batons.
