@@ -19,6 +19,7 @@ from device_circuits import (
     random_clifford_circuit,
     surface_code,
 )
+from floquet import floquet
 from seamgrid.circuits import modular_memory
 from test_tutorials import blocks
 
@@ -52,6 +53,7 @@ CIRCUITS = {
     **{name: lambda make=make: make(201) for name, make in LOOPS.items()},
     "one_round": lambda: surface_code(3, 1),
     "short": lambda: surface_code(5, 5),
+    "floquet": lambda: floquet(6, 12, 0.003, 1),
     "flat": lambda: surface_code(3, 90).flattened(),
     "spectator": lambda: (
         stim.Circuit("X 99 \n X_ERROR(0.1) 99")

@@ -95,6 +95,7 @@ class DeviceStream(SavedOnLeaving):
         self._blocks = blocks
         self._is_in_worker = is_worker()
         self._is_awaited = False
+        self._undelivered: list[_core.Update] = []  # One, if Ctrl-C ended its read.
         save_at_exit()
         weakref.finalize(self, _save_quietly, handle, os.getpid())
 
@@ -106,7 +107,7 @@ class DeviceStream(SavedOnLeaving):
     @property
     def finished(self) -> bool:
         """Whether the stream is closed, and all of it has been read."""
-        return self._handle.finished()
+        return not self._undelivered and self._handle.finished()
 
     def poll(self) -> Update | None:
         """The next update if it is ready, and otherwise None."""
@@ -150,6 +151,8 @@ class DeviceStream(SavedOnLeaving):
 
         A device that opens the stream again gets the last pair that was saved, so a tally counts each once.
         """
+        if self._undelivered:
+            raise _core.Error("a read was interrupted, so read again before confirming")
         self._handle.confirm(b"" + state)  # Any bytes-like state will do.
         if self._is_in_worker and not self._open_blocks:
             self.flush()
@@ -170,13 +173,23 @@ class DeviceStream(SavedOnLeaving):
             raise self._timed_out(timeout)
 
     def __exit__(self, exception_type: type[BaseException] | None, *others: object) -> None:
-        if exception_type is None:
+        if exception_type is None and not self._undelivered:
             self._handle.confirm(self.state)
         super().__exit__(exception_type, *others)
 
     def _next(self, timeout: float | None) -> Update | None:
-        update = self._handle.read(timeout)
-        return None if update is None else Update(update, self.num_observables)
+        # Python looks for Ctrl-C after a call. So one call both reads and stores, and none follows the `del`.
+        if not self._undelivered:
+            self._undelivered.extend(filter(None, map(self._handle.read, [timeout])))
+        if not self._undelivered:
+            return None
+        update = Update(self._undelivered[0], self.num_observables)
+        self._on_update(update)
+        del self._undelivered[0]
+        return update
+
+    def _on_update(self, update: Update) -> None:
+        """It may see one twice."""
 
     def _appended(self, refusal: _core.Refusal | None) -> None:
         if refusal:

@@ -156,9 +156,7 @@ class ProgramRun(DeviceStream):
             raise Error(f"shot {latest[0]} failed or was sealed before observable {observable} was final")
         return None
 
-    def _next(self, timeout: float | None) -> Update | None:
-        if update := super()._next(timeout):
-            for block, observable, value in update.outcomes:
-                self._known[observable] = (update.shot, block), value
-            self._open_shot = update.shot + (update.failed or update.sealed)
-        return update
+    def _on_update(self, update: Update) -> None:
+        for block, observable, value in update.outcomes:
+            self._known[observable] = (update.shot, block), value
+        self._open_shot = update.shot + (update.failed or update.sealed)

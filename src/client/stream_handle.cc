@@ -67,7 +67,18 @@ std::vector<std::shared_ptr<StreamHandle>> StreamHandle::enrolled(const ClientSt
   return live;
 }
 
+void StreamHandle::before_saving(std::function<void()> hand_over) {
+  const Lock lock(owner_mutex_);
+  hand_over_ = std::move(hand_over);
+}
+
+void StreamHandle::take_gathered() {
+  const Lock lock(owner_mutex_);
+  if (hand_over_) hand_over_();
+}
+
 void StreamHandle::save() {
+  take_gathered();
   const Time gave_up = client_->gave_up;
   const Time start = Clock::now();
   const bool hurried = start - gave_up < kGivingUpLasts;
@@ -93,6 +104,7 @@ void StreamHandle::save() {
 }
 
 void StreamHandle::save_or_report() noexcept {
+  take_gathered();
   const auto unreported = [&] {
     const Lock lock(mutex_);
     const std::string what = unsaved().what;

@@ -33,6 +33,10 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
   /// The user can't use the handle again, so anything held back is lost too.
   void leave() noexcept;
 
+  /// For an owner that gathers what it gives the handle. Those three first call `hand_over`, which throws
+  /// nothing. Set it to null before the owner goes.
+  void before_saving(std::function<void()> hand_over);
+
   /// Names the stream in a message.
   const std::string& title() const { return title_; }
 
@@ -74,9 +78,12 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
   virtual std::string take_held_back() { return {}; }
 
   void check_interrupt();
+  void take_gathered();
 
   const std::string title_;
-  std::string reported_;  ///< The last `Unsaved::what` that the user was told of.
+  std::mutex owner_mutex_;
+  std::function<void()> hand_over_;  ///< Guarded by it, also while it runs.
+  std::string reported_;             ///< The last `Unsaved::what` that the user was told of.
 };
 
 /// A user's ownership of a handle. In a forked child it throws `Error` if used, and harms nothing if dropped.

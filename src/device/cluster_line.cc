@@ -74,6 +74,7 @@ class ClusterLine final : public Line {
     return producer_->recheck_room(timeout) && producer_->flush(deadline - Clock::now()) &&
            consumer_->flush(deadline - Clock::now());
   }
+  void before_saving(const std::function<void()>& hand_over) override { producer_->before_saving(hand_over); }
   void save() override {
     producer_->save();
     consumer_->save();

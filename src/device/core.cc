@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <future>
+
 #include "base/pack.h"
 #include "rounds/codec.h"
 
@@ -41,6 +43,7 @@ Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Con
   } catch (const Error& error) {
     throw Error("can't resume stream \"{}\": {}", name_, error.what());
   }
+  line_->before_saving([this] { send_or_report(); });
 }
 
 void Core::resume(const Past& past) {
@@ -65,17 +68,21 @@ void Core::resume(const Past& past) {
   outbox_.emplace(*line_, *converter_, model_->windowing(), past.last, std::move(readings));
 }
 
-Core::~Core() { send_or_report(); }
+Core::~Core() {
+  if (!line_->saves()) return;
+  line_->before_saving(nullptr);
+  send_or_report();
+}
 
 void Core::send_or_report() {
-  if (!line_->saves()) return;
   const std::lock_guard lock(writing_);
   DevicePosition kept;
   std::string reason = "their rounds aren't whole, or depend on what follows";
   try {
-    outbox_->send();
+    // In `exit`, this thread has already lost the codec's scratch memory.
+    std::async(std::launch::async, [this] { outbox_->send(); }).get();
     kept = outbox_->sent();
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     kept = outbox_->acknowledged();
     reason = error.what();
   }
@@ -231,7 +238,6 @@ void DeviceStream::save() {
 }
 
 void DeviceStream::save_or_report() noexcept {
-  core_->send_or_report();
   if (core_->line_->saves()) core_->line_->save_or_report();
 }
 

@@ -35,6 +35,7 @@ class Line {
   virtual Round acknowledged() { return 0; }
   virtual void confirm(const Cursor& /*cursor*/) {}
   virtual bool flush(Duration /*timeout*/) { return true; }
+  virtual void before_saving(const std::function<void()>& /*hand_over*/) {}
   virtual void save() {}
   virtual void save_or_report() {}
 };

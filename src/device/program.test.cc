@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "client/live_cluster.testing.h"
 #include "decode/reference.h"
 #include "device/repetition_code.testing.h"
 #include "pool/unit/corrector.h"
@@ -37,6 +38,9 @@ class ProgramTest : public testing::Test {
   /// Runs a shot of random blocks, and keeps its defects, slots and edges.
   void run_shot(Rule rule) {
     ProgramRun run(program_, {.rule = rule});
+    run_shot(run);
+  }
+  void run_shot(ProgramRun& run) {
     Bytes data(kCode.qubits);
     Bytes checks(kCode.checks());
     defects_.clear();
@@ -60,7 +64,9 @@ class ProgramTest : public testing::Test {
     slots_.clear();
     edges_.clear();
     std::optional<bool> answer;
-    while (const auto update = run.read({})) {
+    while (!answer) {
+      const std::optional<Update> update = run.read(kAges);
+      ASSERT_TRUE(update && !update->failed);
       slots_.insert(slots_.end(), update->slots.begin(), update->slots.end());
       edges_.add_rounds(update->edges);
       answer = update->observable(0);
@@ -94,6 +100,21 @@ TEST_F(ProgramTest, HasTheReferencesEdges) {
     EXPECT_EQ(reference_shot(program_.model(), rule, slots_.size(), rounds), edges_);
   }
   EXPECT_THROW(ProgramRun(program_, {.rule = Rule::kEnsemble}), Error);
+}
+
+TEST_F(ProgramTest, NewNoiseReachesTheNodes) {
+  const Program renewed =
+      program_.with_noise(std::array{Block{"quiet", "#p=0.30\n" + kCode.round(false)}}, error_model_of);
+  const auto edges_of = [&](ProgramRun&& run) {
+    random_.seed(1);
+    run_shot(run);
+    return edges_;
+  };
+  const LiveCluster cluster;
+  Client client(cluster.file());
+  const RoundLists expected = edges_of(ProgramRun(renewed));
+  EXPECT_EQ(edges_of(ProgramRun(renewed, {&client, {.name = "run"}})), expected);
+  EXPECT_NE(edges_of(ProgramRun(program_)), expected);
 }
 
 TEST_F(ProgramTest, SlotsThatDontFitFailOnlyTheirWindows) {
