@@ -67,3 +67,7 @@ ec548a7a, one run with seed 7003, on Zen 5. Two machines were slowed from 60 to 
 - **Shunning made the shortage.** Besides the two slow machines, three others stood nearly empty, two of them with hosts that took only 3 to 5%. So 15 machines carried the load, at 6.5 of 8 cores.
   There 1 to 4% of rounds are late, and at 5.6 cores 0.1%. Shedding only moved streams among equally full cells.
 - The network costs more than decoding. In calm, units took 41 cores in all, the tunnel and the kernel's threads 38, and our own threads that handle sockets 18.
+
+## With smaller shares for mediocre machines
+
+Question: do all fit machines now carry load while the rack is lost, and does that hold? If not, what part of the load does?
