@@ -22,7 +22,8 @@ void BackTracer::multiply(uint32_t parity, uint32_t qubit, Pauli pauli) {
   auto at = std::ranges::lower_bound(factors, parity, {}, &Factor::parity);
   if (at == factors.end() || at->parity != parity) at = factors.insert(at, {parity, 0});
   traits_[parity].phase += product_phase(at->pauli, pauli);
-  if ((at->pauli ^= pauli) == 0) factors.erase(at);
+  at->pauli ^= pauli;
+  if (at->pauli == 0) factors.erase(at);
 }
 
 void BackTracer::multiply(uint32_t parity, std::span<const Target> product, Pauli basis) {

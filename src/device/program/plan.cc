@@ -121,7 +121,7 @@ std::pair<Context, size_t> context_in(const BlockGraph& graph, Reach reach, Bloc
 
 std::vector<Context> all_contexts(const BlockGraph& graph, Reach reach) {
   ContextFinder finder{graph, reach};
-  for (char8_t block = 0; block < graph.next.size(); block++) {
+  for (char8_t block = 0; block != graph.next.size(); block++) {
     for (uint32_t round = 0; round < graph.rounds[block]; round++) finder.extend_back({{block}, round});
   }
   return std::move(finder.found);
