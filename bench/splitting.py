@@ -182,8 +182,12 @@ def burst(arguments: argparse.Namespace) -> None:
     code = circuit.detector_error_model(decompose_errors=True).flattened()
     chain = [str(error).split(" ", 1)[1] for error in code.shortest_graphlike_error()]
     targets = " ^ ".join(chain[: distance // 2])
-    model, certain = (code + stim.DetectorErrorModel(f"error({p}) {targets}") for p in (chance, 1))
-    events, flips, _ = certain.compile_sampler().sample(shots, bit_packed=True)
+    model = code + stim.DetectorErrorModel(f"error({chance}) {targets}")
+    events, flips = circuit.compile_detector_sampler().sample(
+        shots, separate_observables=True, bit_packed=True
+    )
+    for target in targets.replace(" ^", "").split():
+        (events if target[0] == "D" else flips)[:, int(target[1:]) // 8] ^= 1 << int(target[1:]) % 8
     decoder = seamgrid.Decoder.from_detector_error_model(model, enable_correlations=True)
     errors = (decoder.decode_batch(events, bit_packed_shots=True) != flips).sum()
     own = split_model(code, arguments.error)[0]["per_shot"]

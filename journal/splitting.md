@@ -40,7 +40,8 @@ Taking faults out alone would be wrong, since a fault can also mend a shot: each
 - *Runs count in the order of their numbers.* Otherwise a stop would favour quick ones, and the result would depend on the cores.
 - *Weak spots are heated by themselves.* A lone `error(1e-13) L0` beside a repetition code is 1e-11 when the code fails 1% of the time, so no run would meet it. A failing shot now belongs to the first of three
   sets whose own faults make it fail: fatal single faults, the likeliest chains, and all. That is exact for any sets. Heating rare faults more than others would only hide the long chains instead.
-- *No noise needs refusing.* Faults of an exclusive group carry a rank, and the first counts. An error too likely for a Poisson process becomes the departures from its likeliest outcome.
+  That still missed bursts, and [strata of rare faults](rare-faults.md) have replaced the first set.
+- *Every channel is exact.* Faults of an exclusive group carry a rank, and the first counts. An error too likely for a Poisson process becomes the departures from its likeliest outcome.
 
 ## Very low noise
 
@@ -70,8 +71,31 @@ and estimated 100 times each. The means were off by -0.1%, +0.1%, +0.7% and -0.9
 A lease of shots lasts 5 s, and a run may last an hour. So at each visit the lead names all runs that a generator holds, and the generator drops those that it hasn't heard of for 5 s. That needs no message
 to renew or cancel, and a lost result simply comes again. The run that all others wait for is dealt to a second machine once it is late. Runs have threads of their own, or they would hold up every count.
 
-## Not done
+## Heating only near the seam
 
-The aim at d=21 was 10% in 100 s of CPU time, and it is missed: 360 s on an AMD EPYC and 505 s on a busy Xeon, and five tries were stopped unfinished at 600 to 700 s.
-The size that 12 trials choose is unsure, and at least 24 runs of it follow. Its failures lie at the seam whether hot or cold, so heating only there should save a factor of 2 to 3. But nothing would then show
-whether a failure elsewhere had been missed. Building defects from faults is another 30% of the time.
+The aim at d=21 was 10% in 100 s of CPU time, and it is missed. On a busy Xeon, three seeds took 239 s to 9.8%, 414 s to 10.1% and 397 s to 12.4%, with runs of sizes 4, 8 and 6.
+
+**A better roofline.** 45 steps that each halve the shots add a variance of 45/N. A shot takes 3.6 decodes a step, of 75 µs each on that machine, and the hot start as much again. So even shots that
+never resembled each other would take about 80 s. The figure at the top took a hot shot to cost what a cold one does. Only cheaper shots can do much better.
+
+Here a cost is a run's relative variance times its defects, at 75 ns each, so 1 means 100 s. Each is from 64 to 200 runs. Their tails are heavy, so it is good only to a factor of about 1.5.
+
+| Faults | Cost |
+|---|---|
+| All, with half the hot tries | 1.9, or 3.8 by the logarithms |
+| All, with smaller steps and larger stirs, or with four stirs | 4.2, 4.7 |
+| Within three edges of the seam: 32% of the faults, and 96% of the failures | 2.2, or 3.6 by the logarithms |
+| The same, with the heat to the power 0.7, 0.5 or 0.25 off the seam | 1.8, 1.4, 3.6 |
+| At 0.5: one or four stirs | 2.6, 1.3 |
+| At 0.5: stirs of half or 1.75 times the size | 1.6, 1.0 |
+| At 0.5: 30% survive a step | 8.7 |
+| Strips of 0, 1 and 3 edges and then all, each counting what the last didn't, at the best efforts | 1.8 |
+| Strips of 1 and 3, with smaller steps, and without the rest | 1.3 |
+
+**Wrong guesses:** that a third of the faults would cost a third, when the variance rose as much; and that larger steps would win, as they do for independent shots.
+
+None was adopted, and they are in `experiments/splitting-regions`. Less heat off the seam hides a chain that runs beside it, which is [the very bug](rare-faults.md) that had just been mended. Strips are sound, but they gain
+by giving all faults tiny runs, whose intervals cover badly. With trials and the rest they would take about 150 s, so they need their own check of coverage and would still miss.
+
+What was adopted: faults flip their detectors from eight packed bytes, and the generator's vector code lists the defects. Those two fell from 24% of the time to 12%, and a defect costs 15% less, in three turns each.
+Drawing faults in a batch changed nothing, and is still 10%.
