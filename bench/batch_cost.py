@@ -77,7 +77,7 @@ def main() -> None:
             while not json.loads(seamgrid("job", "show", job, "--json"))["started"]:
                 assert time.monotonic() < deadline, "the job doesn't start"
                 time.sleep(0.5)
-            time.sleep(5)
+            time.sleep(11)  # The reference decoder's free time is spent by then.
             start, before = sample()
             time.sleep(arguments.seconds)
             end, after = sample()
