@@ -14,7 +14,7 @@ import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._arrays import unpack
-from seamgrid._core import Error, compile_ratios
+from seamgrid._core import EdgeSums, Error, compile_ratios
 from seamgrid._correlations import Ends, JointError, errors_for, rate
 from seamgrid.model import Model
 
@@ -313,13 +313,12 @@ class DecodableGraph:
         edges = [(*key, edge.weight, self._observables(edge)) for key, edge in self.edges.items()]
         return Model(compile_ratios(self.num_nodes, self.num_fault_ids * self.has_observables, edges))
 
-    def weight_of(self, correction: NDArray[np.int64]) -> float:
-        return math.fsum(self.edges[u, v].weight for u, v in correction.tolist())
-
-    def faults_of(self, correction: NDArray[np.int64]) -> NDArray[np.uint8]:
-        faults = [fault for u, v in correction.tolist() for fault in self.edges[u, v].fault_ids]
-        faults += self.origin.constant_faults if self.origin else ()
-        return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
+    def sums(self) -> EdgeSums:
+        """They have the faults only if its model doesn't."""
+        if self.has_observables:
+            return EdgeSums([(*key, edge.weight, []) for key, edge in self.edges.items()], 0, [])
+        edges = [(*key, edge.weight, list(edge.fault_ids)) for key, edge in self.edges.items()]
+        return EdgeSums(edges, self.num_fault_ids, list(self.origin.constant_faults) if self.origin else [])
 
     def _observables(self, edge: Edge) -> list[int]:
         return list(edge.fault_ids) if self.has_observables else []

@@ -45,6 +45,7 @@ class Decoder(GraphMethods):
     """
 
     _circuit: stim.Circuit | None = None
+    _sums: _core.EdgeSums | None = None
 
     def __init__(
         self,
@@ -284,17 +285,14 @@ class Decoder(GraphMethods):
         predicts = not self._is_from_graph or self._decodable.has_observables
         if finds_gaps and not predicts:
             raise _core.Error("this graph has too many fault ids for gaps; give only the observables ids")
+        sums = None
+        if weighs or not predicts:
+            sums = self._sums = self._sums or self._decodable.sums()
         idle, engine = self._take_engine(enable_correlations, finds_gaps)
-        given, gaps = packing(bit_packed=packed_rows), np.empty(0)
-        corrections = engine.edges(rows, given) if weighs or not predicts else []
-        if predicts:
-            predictions, gaps = engine.predict(rows, given, packing(bit_packed=packs))
-        else:
-            faults = [self._decodable.faults_of(edges) for edges in corrections]
-            predictions = np.array(faults, np.uint8).reshape(len(rows), self.num_fault_ids)
-            predictions = np.packbits(predictions, axis=1, bitorder="little") if packs else predictions
+        predictions, gaps, weights = engine.predict(
+            rows, packing(bit_packed=packed_rows), packing(bit_packed=packs), sums
+        )
         idle.append(engine)
-        weights = np.array([self._decodable.weight_of(edges) for edges in corrections if weighs])
         return predictions, weights, gaps.reshape(len(rows), self.num_fault_ids) if finds_gaps else gaps
 
     def _take_engine(
@@ -336,9 +334,10 @@ class Decoder(GraphMethods):
     def _on_graph_changed(self) -> None:
         super()._on_graph_changed()
         self._idle_engines = {}
+        self._sums = None
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_idle_engines": {}, "_idle_soft_decoders": {}}
+        return {**vars(self), "_idle_engines": {}, "_idle_soft_decoders": {}, "_sums": None}
 
 
 #: PyMatching's name for it, so that `import seamgrid as pymatching` works.

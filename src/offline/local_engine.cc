@@ -93,7 +93,11 @@ class Worker {
       shot.is_explained = decoder_->predict(length, defects, shot.observables);
       return;
     }
-    if (decoder_) {
+    if (decoder_ && defects.all_items().empty() && !has_likely_edges_) {
+      shot.is_explained = true;
+      shot.corrections.items.clear();
+      shot.corrections.starts.assign(length + 1, 0);
+    } else if (decoder_) {
       shot.is_explained = decoder_->decode(length, defects, shot.corrections);
     } else {
       std::optional<RoundLists> corrections = reference_shot(model_, options_.rule, length, defects);

@@ -2,6 +2,9 @@
 
 #include <nanobind/stl/string_view.h>
 
+#include <array>
+#include <bit>
+
 #include "base/error.h"
 #include "client/client.h"
 #include "decode/rule.h"
@@ -32,7 +35,14 @@ ByteView BitRows::row(size_t index, Bytes& scratch) const {
 }
 
 void append_bits(ByteView bits, size_t count, Bytes& out) {
-  for (size_t bit = 0; bit < count; bit++) out.push_back(bit_at(bits, bit));
+  size_t bit = 0;
+  for (; bit + 8 <= count; bit += 8) {
+    constexpr uint64_t kEachByte = 0x0101010101010101;
+    const uint64_t own_bits = bits[bit / 8] * kEachByte & 0x8040201008040201;
+    const auto bytes = std::bit_cast<std::array<uint8_t, 8>>((own_bits + 0x7F * kEachByte) >> 7 & kEachByte);
+    out.insert(out.end(), bytes.begin(), bytes.end());
+  }
+  for (; bit < count; bit++) out.push_back(bit_at(bits, bit));
 }
 
 }  // namespace seamgrid

@@ -4,10 +4,12 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "offline/edge_sums.h"
 #include "python/bindings.h"
 #include "rounds/samples/bits.h"
 #include "rounds/samples/splitter.h"
@@ -30,20 +32,19 @@ class ArrayEngine {
                                     .cluster_file = cluster_file.value_or(Path()),
                                     .check_interrupt = check_interrupt})) {}
 
-  /// The predictions, and all their gaps in a row if the engine finds any.
-  auto predict(const ByteRows& detectors, Packing given, Packing wanted) {
-    const size_t count = model_.observable_count();
+  /// The predictions, all their gaps in a row if the engine finds any, and their weights if there are `sums`.
+  /// Any faults of those take the place of the observables.
+  auto predict(const ByteRows& detectors, Packing given, Packing wanted, const EdgeSums* sums) {
+    const size_t count = predicted_bits(sums);
     const size_t width = wanted == Packing::kOneBitAByte ? count : (count + 7) / 8;
-    std::vector<double> gaps;
-    Bytes observables = predictions(BitRows(detectors, given, detectors_), wanted, gaps);
-    return std::tuple(to_array<uint8_t>(std::move(observables), {detectors.shape(0), width}),
-                      to_array<double>(std::move(gaps)));
+    auto [bits, gaps, weights] = predictions(BitRows(detectors, given, detectors_), wanted, sums);
+    return std::tuple(to_array<uint8_t>(std::move(bits), {detectors.shape(0), width}),
+                      to_array<double>(std::move(gaps)), to_array<double>(std::move(weights)));
   }
 
   auto predict_one(const Events& events) {
     const BitRows row(events.data(), 1, events.size(), Packing::kOneBitAByte, detectors_);
-    std::vector<double> gaps;
-    return to_array<uint8_t>(predictions(row, Packing::kOneBitAByte, gaps));
+    return to_array<uint8_t>(predictions(row, Packing::kOneBitAByte, nullptr).bits);
   }
 
   nb::list edges(const ByteRows& detectors, Packing given) {
@@ -57,14 +58,32 @@ class ArrayEngine {
   }
 
  private:
-  Bytes predictions(const BitRows& rows, Packing packing, std::vector<double>& gaps) {
-    const uint32_t count = model_.observable_count();
-    Bytes out;
-    decode(rows, false, [&](const Shot& shot) {
-      std::ranges::transform(shot.gaps, std::back_inserter(gaps), to_number);
-      const ByteView bits = bits_of(shot.observables).first((count + 7) / 8);
-      packing == Packing::kOneBitAByte ? append_bits(bits, count, out)
-                                       : void(out.insert(out.end(), bits.begin(), bits.end()));
+  struct Predictions {
+    Bytes bits;
+    std::vector<double> gaps;
+    std::vector<double> weights;
+  };
+
+  static bool has_faults(const EdgeSums* sums) { return sums != nullptr && sums->fault_count() != 0; }
+  size_t predicted_bits(const EdgeSums* sums) const {
+    return has_faults(sums) ? sums->fault_count() : model_.observable_count();
+  }
+
+  Predictions predictions(const BitRows& rows, Packing packing, const EdgeSums* sums) {
+    const size_t count = predicted_bits(sums);
+    Predictions out;
+    std::vector<DetectorPair> pairs;
+    Bytes faults;
+    decode(rows, sums != nullptr, [&](const Shot& shot) {
+      std::ranges::transform(shot.gaps, std::back_inserter(out.gaps), to_number);
+      if (sums != nullptr) {
+        pairs.clear();
+        append_detector_pairs(model_, model_.source_length(), 0, shot.corrections, pairs);
+        out.weights.push_back(sums->sum(pairs, faults));
+      }
+      const ByteView bits = has_faults(sums) ? faults : bits_of(shot.observables).first((count + 7) / 8);
+      packing == Packing::kOneBitAByte ? append_bits(bits, count, out.bits)
+                                       : void(out.bits.insert(out.bits.end(), bits.begin(), bits.end()));
     });
     return out;
   }
@@ -100,10 +119,12 @@ class ArrayEngine {
 }  // namespace
 
 void bind_engine(nb::module_& module) {
+  nb::class_<EdgeSums>(module, "EdgeSums")
+      .def(nb::init<const std::vector<EdgeSums::Row>&, uint32_t, const std::vector<uint32_t>&>());
   nb::class_<ArrayEngine>(module, "Engine")
       .def(nb::init<const Model&, std::string_view, const std::optional<Path>&, bool>(), nb::arg(), nb::arg(),
            nb::arg().none(), nb::arg(), WithoutGil())
-      .def("predict", &ArrayEngine::predict)
+      .def("predict", &ArrayEngine::predict, nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
       .def("predict_one", &ArrayEngine::predict_one)
       .def("edges", &ArrayEngine::edges);
 }

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/lanes/lanes.h"
+#include "base/scratch.h"
 #include "rounds/samples/bits.h"
 
 SG_BEGIN_LANES
@@ -21,7 +22,14 @@ bool pack_bits(ByteView bytes, uint8_t zero, std::span<uint8_t> bits) {
     valid &= ones | match_bytes(&bytes[at], zero);
     std::memcpy(&bits[at / 8], &ones, sizeof ones);
   }
-  std::fill(bits.begin() + at / 8, bits.end(), 0);
+  for (; at + 8 <= bytes.size(); at += 8) {
+    constexpr uint64_t kEachByte = 0x0101010101010101;
+    // A byte borrows only if it is invalid itself.
+    const uint64_t values = load_unaligned<uint64_t>(&bytes[at]) - zero * kEachByte;
+    valid &= ~values | kEachByte;
+    bits[at / 8] = values * 0x0102040810204080 >> 56;
+  }
+  if (at < bytes.size()) bits[at / 8] = 0;
   uint8_t seen = 0;
   for (; at < bytes.size(); at++) {
     const uint8_t value = bytes[at] - zero;
