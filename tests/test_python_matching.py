@@ -135,3 +135,23 @@ def test_other_sources(tmp_path: Path) -> None:
     assert stale.edges() == from_file.edges()
     with pytest.raises(sg.Error, match="no weights"):
         sg.Matching(stale.model).edges()
+
+
+def test_faults_past_the_most_observables_and_weights_are_pymatchings_after_an_edit_and_a_pickle() -> None:
+    columns = 4101
+    checks = sparse.diags([1, 1], [0, 1], shape=(columns - 1, columns), dtype=np.uint8).tocsc()
+    draw = np.random.default_rng(1)
+    shots = (draw.random((20, columns)) < 0.02).astype(np.uint8) @ checks.T % 2
+    shots[0] = 0
+    shots[1] = np.arange(columns - 1) < 2
+    weights = draw.uniform(1, 2, columns)
+    ours, theirs = sg.Matching(checks, weights), pymatching.Matching(checks, weights)
+    for packed in (False, True):
+        expected = theirs.decode_batch(shots, return_weights=True)
+        for decoder in (ours, pickle.loads(pickle.dumps(ours))):
+            faults, sums = decoder.decode_batch(shots, return_weights=True, bit_packed_predictions=packed)
+            bits = np.unpackbits(faults, axis=1, count=columns, bitorder="little") if packed else faults
+            assert np.array_equal(bits, expected[0])
+            assert sums == pytest.approx(expected[1], rel=1e-5)
+        for edited in (ours, theirs):
+            edited.add_edge(0, 1, fault_ids={7, 4100}, weight=1.25, merge_strategy="replace")
