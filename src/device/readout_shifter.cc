@@ -67,14 +67,21 @@ void ReadoutShifter::look_up(const kernel::State& state, std::span<const uint32_
   const int place = shift_place(takes_guided_shifts(pass.guides));
   const Divisor by_layer_size = state.tables->by_layer_size;
   const SoftReadout::Reader read = readout_.reader();
+  auto [next, last] = upcoming_;
   for (const Layer* const layers = layers_.data(); const uint32_t position : positions) {
     const Layer layer = layers[by_layer_size.divide(position)];
+    constexpr uintptr_t kLine = 64;
+    if (next < last) {
+#pragma GCC unroll 3
+      for (int i = 0; i < 3; i++, next += kLine) __builtin_prefetch(std::bit_cast<const void*>(next), 0, 1);
+    }
     RowShifts& row = *shifts++;
     row.fill(-kLeastShift);
     for (const End& end :
          (*layer.ends)[kernel::name_in_both_parts(pass.part, 16 * (position - layer.round_start)) / 16])
       row[end.lane] = (read(end.source, layer.chances_end) >> place) % (1 << kShiftBits);
   }
+  upcoming_.first = next;
 }
 
 }  // namespace seamgrid::device

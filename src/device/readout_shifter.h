@@ -16,6 +16,8 @@ class ReadoutShifter final : public Shifter {
   /// After the batch's last window. The batch has whole shots in one window, or windows of one shot.
   /// `chances` has a row for each, and must last until it has run.
   void start(kernel::State& state, const float* chances);
+  /// Its look-ups will fetch these addresses into the cache, a few at a time. They need not be valid.
+  void prefetch(uintptr_t begin, uintptr_t end) { upcoming_ = {begin, end}; }
 
  private:
   /// An edge's end. Its measurement counts from the end of this round's step.
@@ -44,6 +46,7 @@ class ReadoutShifter final : public Shifter {
   std::map<std::array<const void*, 4>, Ends>
       ends_;  ///< By the tables and plans of a round and the one before.
   std::vector<ShotRound> rounds_;
+  std::pair<uintptr_t, uintptr_t> upcoming_;
   std::vector<Layer> layers_;  ///< Of the batch.
 };
 

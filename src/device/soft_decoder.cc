@@ -1,5 +1,7 @@
 #include "device/soft_decoder.h"
 
+#include <bit>
+
 #include "base/error.h"
 #include "base/scratch.h"
 #include "decode/schedule.h"
@@ -34,6 +36,9 @@ void SoftDecoder::add_shot(ByteView detectors, std::span<const Number> chances) 
   const size_t first = shots_.size() * measurements_;
   device::copy_flip_chances(chances, room_in(chances_, first + measurements_) + first);
   shots_.push_back(detectors);
+  // The next batch's probably follow, and reading them from memory would take as long as decoding.
+  const auto end = std::bit_cast<uintptr_t>(chances.data() + chances.size());
+  shifter_->prefetch(end, end + shots_.size() * chances.size_bytes());
 }
 template void SoftDecoder::add_shot(ByteView, std::span<const float>);
 template void SoftDecoder::add_shot(ByteView, std::span<const double>);
