@@ -13,8 +13,10 @@ from local_jobs import ROOT, add_flags, local_jobs
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_flags(parser, scale=0.5)
+    cases = ["alone", "beside", "kill"]
+    parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     with local_jobs(parser.parse_args()) as cluster:
-        for case in ("alone", "beside", "kill"):
+        for case in cluster.options.cases:
             jobs = {"night": cluster.submit("--seconds", 40)}
             if case != "alone":
                 jobs["ensemble"] = cluster.run("submit", ROOT / "bench/workloads/ensemble.toml").split()[-1]
