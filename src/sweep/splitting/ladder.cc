@@ -27,10 +27,10 @@ Top warm(const Mixture& mixture, Judge& judge, Dice& dice) {
     const double next = heat * (1 + std::clamp(2 / std::sqrt(mixture.mean_at(heat)), 0.04, 1.0));
     const auto is_saturated = [&](const Mixture::Heated& each) {
       const double places = std::min<double>(each.process->mechanisms(), judge.detectors() + 1);
-      return each.mean_at(next) > Policy::kMostFaultsPerPlace * places;
+      return each.mean_at(next) == each.mean_at(heat) ||
+             each.mean_at(next) > Policy::kMostFaultsPerPlace * places;
     };
-    if (mixture.mean_at(next) == mixture.mean_at(heat) || std::ranges::any_of(mixture.heated, is_saturated))
-      return {heat};
+    if (std::ranges::all_of(mixture.heated, is_saturated)) return {heat};
     heat = next;
   }
 }

@@ -113,6 +113,25 @@ TEST(Splitting, FindsFailuresThatTakeMoreRareFaultsThanArePinned) {
   expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(dem));
 }
 
+TEST(Splitting, HarmlessFaultsThatSaturateDontEndTheWarmingOfOthers) {
+  using namespace splitting;
+  for (const double chance : {1e-4, 1.1e-4, 1.2e-4, 1.4e-4, 1.6e-4, 1.8e-4}) {
+    const ShotSource source = source_of(repetition_code(9, chance) + "error(0.01) D8\n");
+    const KernelModel tables(source.device->model);
+    const FaultSpace space(*source.device, source.shot_length);
+    Mixture mixture;
+    for (const bool is_harmless : {false, true}) {
+      mixture.heated.push_back({std::make_shared<const FaultProcess>(
+          FaultProcess(space).only(space, [&](uint32_t table, uint32_t i) {
+            return (space.tables[table].rates[i] > 1e-3) == is_harmless;
+          }))});
+    }
+    Judge judge(space, tables, source.rule, [] { return false; });
+    Dice dice(source.key, 0);
+    EXPECT_GT(Ladder::find(mixture, judge, dice).hot_chance, 0) << chance;
+  }
+}
+
 TEST(Splitting, FindsAShortQuietCodeBesideALongNoisyOne) {
   const std::string both = repetition_code(15, 4e-3) + repetition_code(9, 3e-4, 14, 1);
   expect_near(split({"", source_of(both), 0.05}).tallies[0], exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
