@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
 #include "control/credentials.h"
 #include "node/request_handler.h"
 
@@ -44,7 +45,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
       id_(id),
       channel_(parts.loop, parts.traffic, std::move(connection),
                [this] {
-                 for (auto& [stream, subscription] : subscriptions_) subscription.pump();
+                 for (const auto& [stream, subscription] : subscriptions_) subscription->pump();
                }),
       ahead_(dynamic_cast<const FramesAhead*>(channel_.connection().get())),
       close_at_(parts.loop.now() + kHelloTimeout) {
@@ -117,6 +118,8 @@ void Session::receive(std::span<Arrival> arrivals) {
     }
     parts_.streams.prefetch({streams.data(), count});
     parts_.log.prefetch({streams.data(), count});
+    for (const StreamId stream : std::span(streams).first(count))
+      prefetch_object(pointer_in(subscriptions_, stream));
     for (Arrival& arrival : group) {
       if (!closed() && !rejected_) receive(arrival);
     }
@@ -217,6 +220,19 @@ void Session::vouch_for_streams(Time now) {
   }
 }
 
+void Session::review_subscriptions(Time now) {
+  std::vector<StreamId> streams = std::exchange(watched_, {});
+  std::ranges::sort(streams);
+  streams.erase(std::unique(streams.begin(), streams.end()), streams.end());
+  std::map<NodeId, wire::Reading> backlogs;
+  for (const StreamId stream : streams) {
+    Subscription* const subscription = pointer_in(subscriptions_, stream);
+    if (subscription == nullptr) continue;
+    subscription->ended() ? void(subscriptions_.erase(stream)) : subscription->report_backlog(backlogs, now);
+  }
+  for (const auto& [node, backlog] : backlogs) parts_.peers.send_backlog(node, backlog);
+}
+
 void Session::tick(Time now, SocketThreads* threads) {
   if (!caller_ && now >= close_at_) channel_.close();
   const uint64_t received = closed() ? received_bytes_ : channel_.connection()->received_bytes();
@@ -240,10 +256,7 @@ void Session::tick(Time now, SocketThreads* threads) {
     if (std::exchange(heard_, false) && !spoke && caller_ && !loan_)
       channel_.send(wire::Ping{true, parts_.gauge.load()});
   }
-  std::erase_if(subscriptions_, [](const auto& entry) { return entry.second.ended(); });
-  std::map<NodeId, wire::Reading> backlogs;
-  for (auto& [stream, subscription] : subscriptions_) subscription.report_backlog(backlogs, now);
-  for (const auto& [node, backlog] : backlogs) parts_.peers.send_backlog(node, backlog);
+  review_subscriptions(now);
   std::erase_if(parked_, [&](const auto& entry) {
     if (now - entry.second.since < kParkTimeout) return false;
     parked_bytes_ -= entry.second.bytes;
@@ -371,8 +384,8 @@ void Session::handle(const roundlog::Request& request) {
   parts_.moves.on_request(request);
   if (const auto* const append = std::get_if<roundlog::Append>(&request.body);
       append && held && !held->watchers.empty()) {
-    const auto found = subscriptions_.find(request.stream);
-    if (found != subscriptions_.end()) found->second.on_own_append(*append);
+    if (auto* const subscription = pointer_in(subscriptions_, request.stream))
+      subscription->on_own_append(*append);
   }
   parts_.log.receive_from_client(id_, request);
 }
@@ -381,7 +394,8 @@ void Session::handle(const wire::Subscribe& subscribe) {
   subscriptions_.erase(subscribe.stream);
   auto stream = parts_.streams.use(subscribe.stream, parts_.loop.now());
   if (stream && stream->record.token == subscribe.token) {
-    subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
+    subscriptions_.emplace(subscribe.stream, std::make_unique<Subscription>(parts_, channel_, watched_,
+                                                                            std::move(stream), subscribe));
     return;
   }
   const bool deleted = parts_.is_deleted(subscribe.stream);
@@ -392,14 +406,14 @@ void Session::handle(const wire::Subscribe& subscribe) {
 }
 
 void Session::handle(const wire::Credit& credit) {
-  const auto found = subscriptions_.find(credit.stream);
-  if (found != subscriptions_.end()) found->second.add_credit(credit.more);
+  if (auto* const subscription = pointer_in(subscriptions_, credit.stream))
+    subscription->add_credit(credit.more);
 }
 
 void Session::handle(const wire::Cancel& cancel) {
   const auto found = subscriptions_.find(cancel.stream);
-  if (found != subscriptions_.end() && found->second.number() == cancel.subscription)
-    subscriptions_.erase(found);
+  if (found != subscriptions_.end() && found->second->number() == cancel.subscription)
+    subscriptions_.erase(cancel.stream);
 }
 
 void Session::handle(const wire::Reading& reading) {

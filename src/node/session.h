@@ -59,6 +59,7 @@ class Session : public std::enable_shared_from_this<Session> {
   /// If it is a subscription, sends the consumer elsewhere and returns true.
   bool decline(const wire::ToNode& message);
 
+  void review_subscriptions(Time now);
   void note_mention(HeldStream& stream, Time now);
   /// A job's stream that nobody speaks of is taken from its generator. But on a full link the generator's
   /// word waits behind its rounds, and a takeover would send those again. So while its next report is
@@ -108,7 +109,8 @@ class Session : public std::enable_shared_from_this<Session> {
   wire::ModelPieces upload_;
   std::map<StreamId, Parked> parked_;
   size_t parked_bytes_ = 0;
-  std::unordered_map<StreamId, Subscription> subscriptions_;
+  std::vector<StreamId> watched_;  ///< The subscriptions that the next tick visits. Some may have gone.
+  IdMap<std::unique_ptr<Subscription>> subscriptions_;
   std::unique_ptr<Loan> loan_;       ///< If it is set, the connection is the pool's.
   std::shared_ptr<void> generator_;  ///< Its place at the `GeneratorPort`, if the caller is a generator.
 };

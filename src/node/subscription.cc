@@ -19,10 +19,11 @@ constexpr Round kLongWindow = 128;
 
 }  // namespace
 
-Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr<HeldStream> stream,
-                           const wire::Subscribe& request)
+Subscription::Subscription(const Parts& parts, Channel& channel, std::vector<StreamId>& watched,
+                           std::shared_ptr<HeldStream> stream, const wire::Subscribe& request)
     : parts_(parts),
       channel_(channel),
+      watched_(watched),
       stream_(std::move(stream)),
       model_(stream_->model),
       number_(request.subscription),
@@ -115,6 +116,8 @@ void Subscription::pump() {
 }
 
 void Subscription::report_backlog(std::map<NodeId, wire::Reading>& reports, Time now) {
+  is_watched_ = false;
+  if (timed_) watch();
   if (moved_.first != next_) moved_ = {next_, now};
   if (ended_ || credit_ <= 0 || !timed_ || now - timed_->since < kBehindAfter) return;
   if (now - std::max(moved_.second, timed_->since) > kStuckAfter) return;
@@ -240,6 +243,11 @@ void Subscription::tell_saved() {
 void Subscription::time_segment() {
   const Position& committed = stream_->view.committed;
   if (!timed_ && segment_ready(windowing(), next_, committed)) timed_ = Timed{committed, parts_.loop.now()};
+  if (timed_) watch();
+}
+
+void Subscription::watch() {
+  if (!std::exchange(is_watched_, true)) watched_.push_back(stream_->record.id);
 }
 
 void Subscription::decline(wire::Declined declined) {
@@ -247,6 +255,7 @@ void Subscription::decline(wire::Declined declined) {
   declined.subscription = number_;
   channel_.send(declined);
   ended_ = true;
+  watch();
   close_decoder();
 }
 

@@ -15,9 +15,10 @@ inline uint64_t owner_of(const std::string& user) { return std::hash<std::string
 /// corrections are never stored.
 class Subscription final : public StreamWatcher {
  public:
-  /// The stream must have its model.
-  Subscription(const Parts& parts, Channel& channel, std::shared_ptr<HeldStream> stream,
-               const wire::Subscribe& request);
+  /// The stream must have its model. It adds its id to `watched` when it has ended, or has a segment to
+  /// decode.
+  Subscription(const Parts& parts, Channel& channel, std::vector<StreamId>& watched,
+               std::shared_ptr<HeldStream> stream, const wire::Subscribe& request);
   Subscription(const Subscription&) = delete;
   Subscription& operator=(const Subscription&) = delete;
   ~Subscription() override;
@@ -32,8 +33,8 @@ class Subscription final : public StreamWatcher {
   double cores() const override { return decoder_ ? decoder_->cores() : 0; }
   /// Sends, and feeds the decoder, all that there is room for.
   void pump();
-  /// Call it every 100 ms or so. If the consumer has room and the decoding is behind, it tells the stream's
-  /// bounds here, and adds to the `reports` for the other replicas.
+  /// Call it on taking its id out of `watched`, every 100 ms or so. If the consumer has room and the decoding
+  /// is behind, it tells the stream's bounds here, and adds to the `reports` for the other replicas.
   void report_backlog(std::map<NodeId, wire::Reading>& reports, Time now);
 
  private:
@@ -56,11 +57,13 @@ class Subscription final : public StreamWatcher {
   void send_pieces();
   void tell_saved();
   void time_segment();
+  void watch();
   void decline(wire::Declined declined);
   const Windowing& windowing() const { return model_->model.windowing(); }
 
   const Parts& parts_;
   Channel& channel_;
+  std::vector<StreamId>& watched_;
   const std::shared_ptr<HeldStream> stream_;
   const std::shared_ptr<const ReadyModel> model_;
   const uint32_t number_;
@@ -83,6 +86,7 @@ class Subscription final : public StreamWatcher {
   std::pair<Position, Time> moved_;  ///< `next_` as `report_backlog` last saw it, and since when it has.
   bool told_closed_ = false;
   bool ended_ = false;
+  bool is_watched_ = false;  ///< Invariant: it is, if `ended_` or `timed_`.
 };
 
 }  // namespace seamgrid
