@@ -25,8 +25,8 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
 SocketThreads* LocalMachine::threads_for_sockets() {
   using Policy = SocketThreads::Policy;
   if (options_.uses_all_threads) return &socket_threads_;
-  const auto [since, cpu_before] = std::exchange(loop_cpu_, {loop_.now(), loop_.cpu_time()});
-  const bool is_busy = loop_.cpu_time() - cpu_before > Policy::kBusyLoop * (loop_.now() - since);
+  const auto [since, busy_before] = std::exchange(busy_time_, {loop_.now(), loop_.busy_time()});
+  const bool is_busy = loop_.busy_time() - busy_before > Policy::kBusyLoop * (loop_.now() - since);
   return is_busy && options_.pool.units + 1 >= Policy::kLeastCores ? &socket_threads_ : nullptr;
 }
 

@@ -48,8 +48,8 @@ class LocalMachine final : public Machine {
   TcpNetwork network_;
   LocalControlMachine control_;
   LocalSocketThreads socket_threads_;
-  std::pair<Time, Duration> loop_cpu_;  ///< When it was last read, and what it was.
-  PoolThread* pool_thread_ = nullptr;   ///< The node's, if it has one.
+  std::pair<Time, Duration> busy_time_;  ///< When it was last read, and what it was.
+  PoolThread* pool_thread_ = nullptr;    ///< The node's, if it has one.
 };
 
 }  // namespace seamgrid

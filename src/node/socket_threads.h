@@ -19,8 +19,8 @@ class SocketThreads {
     /// With fewer cores, another thread would only take turns with the loop.
     static constexpr size_t kLeastCores = 4;
     static constexpr size_t kCoresForThread = 8;
-    /// A loop is busy above this share of a core.
-    static constexpr double kBusyLoop = 0.25;
+    /// A loop is busy above this share of its time. Below it, the hand-offs cost more than they save.
+    static constexpr double kBusyLoop = 0.6;
     /// A connection is busy if it brings so much in each of so many ticks of its session.
     static constexpr uint64_t kBusyBytes = 32 << 10;
     static constexpr int kBusyTicks = 3;

@@ -169,7 +169,7 @@ uint64_t AsioLoop::random() { return random_id(); }
 void AsioLoop::run() {
   set_thread_rank(ThreadRank::kAnswers);
   const KeptTime kept_time;
-  cpu_time_ = thread_cpu_time();
+  Duration cpu_time = thread_cpu_time();
   StallLog stalls;
   Time due = Time::max();
   for (stopped_ = false; !stopped_;) {
@@ -177,8 +177,9 @@ void AsioLoop::run() {
     stalls.begin(std::exchange(due, Time::max()));
     turn(stalls);
     stalls.end("a turn");
-    const Duration before = std::exchange(cpu_time_, thread_cpu_time());
-    longest_turn_ = std::max(longest_turn_, cpu_time_ - before);
+    const Duration before = std::exchange(cpu_time, thread_cpu_time());
+    longest_turn_ = std::max(longest_turn_, cpu_time - before);
+    busy_time_ += Clock::now() - start;
     if (!reactor_->is_drained) continue;
     if (least_period_ != Duration()) {
       if (stalls.is_on()) due = std::max(start + least_period_, Clock::now());

@@ -43,8 +43,8 @@ class AsioLoop final : public Loop {
   void stop() { stopped_ = true; }
   /// The most CPU time that one turn has taken since the last call.
   Duration take_longest_turn() { return std::exchange(longest_turn_, {}); }
-  /// Of its thread, as of the last turn.
-  Duration cpu_time() const { return cpu_time_; }
+  /// Of all turns before this one, with their waits for a core.
+  Duration busy_time() const { return busy_time_; }
 
  private:
   struct Inbox;
@@ -65,7 +65,7 @@ class AsioLoop final : public Loop {
   const Duration stretch_;
   Duration least_period_{};
   Duration longest_turn_{};
-  Duration cpu_time_{};
+  Duration busy_time_{};
   Time stretch_start_;
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
