@@ -94,6 +94,23 @@ The night's CPU is unchanged. Why generators cost more was [traced later](#the-g
 2. Slow streams: a consumer's ten reports a second each mark a job's stream as changed. `JobFeed`, with the cursors that it reads and `JobHost`'s copies, was about 15% of a profile of 2,000 slow streams, and gossip no longer shows.
 3. The long turns weren't traced. Streams with one clock may send in the same instant, and a turn takes all that has arrived. Check that first.
 
+## Slow streams and long turns
+
+The turns of 12 to 20 ms had already gone when they were traced, probably with the stagger of the streams' clocks. What was left was mostly timers: the job's feed, the sessions and the streams' visits all fell on one tick.
+`bench/batch_cost.py --streams 2000 --each 1 --seconds 15` on four Xeon cores, one run each. Each row adds a change.
+
+| | A stream on a replica, µs a second | The five nodes' longest turns, ms |
+|---|---|---|
+| Before | 102 | 2.5 to 3.8 |
+| The feed has a flat table, and reads no cursor of a stream that was only mentioned. Each visit has its own tick. | 98 | 1.9 to 2.5 |
+| Replicas' timers are in a list for each time, and not one tree. A release prefetches what it drops. | 99 | 1.3 to 2.6 |
+| Many slow streams put the loop on its clock | 78 | 1.7 to 2.9 |
+
+The aim of 20 µs is 0.04 of a core, and 500 frames a second take the disk's thread more than that. It would need turns of about 10 ms.
+A session now also visits only the subscriptions that have ended or are behind. That was timed only on a full host, and showed nothing.
+
+The node's code on huge pages, by copying and remapping it, took 400 streams from 226 and 226 µs a batch to 217 and 212. The generators, which weren't changed, gained 1 and 4% in the same runs. It wasn't kept, since profiles would lose their names.
+
 ## The generators
 
 **They now take 1.06 of 843e18f's CPU time for each batch, and 0.77 with slow streams. The aim was 0.9.** A profile by thread shows what had grown. These are µs a batch, from single runs on four busy Xeon cores.

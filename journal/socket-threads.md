@@ -15,10 +15,10 @@ A hand-off costs a wake-up, 27 µs, so it pays only for whole reads and whole tu
 | Option | Verdict |
 |---|---|
 | Threads for sockets and the pool, around one log | Chosen. Links, packets, syncs, models and the units' queue stay as they were. |
-| Several nodes under one command (`experiments/nodes-as-shards.patch`) | Not yet run. It divides the log's loop too, which threads leave whole. But each node has its own links, syncs and models, and only a part of the units for a large window. |
+| Several nodes under one command (`experiments/nodes-as-shards.patch`) | [It wins with 10,000 streams on one machine](#threads-against-shards). It divides the log's loop too, which threads leave whole. But each node has its own links, syncs and models, and only a part of the units for a large window. |
 | Loops sharded by stream over one journal | Not built. A client would need a link to each shard, or a thread must deal its messages out, which is the first option and more. Admission's bounds are sums over streams. |
 
-A connection starts on the loop. It moves, with its TLS state and half-read frame, once the loop is over 25% busy and the connection has brought 320 KB/s for 0.3 s. So a quiet node has no socket thread, nor has one with under four cores.
+A connection starts on the loop. It moves, with its TLS state and half-read frame, once the loop's turns take over 60% of its time and the connection has brought 320 KB/s for 0.3 s. So a quiet node has no socket thread, nor has one with under four cores.
 It never moves back: a job's links end with its generator. The thread has no clock, and unpacks while the loop sleeps. A turn's answers reach it in one letter, and leave in one write for each link.
 TLS's records were already joined into one write.
 
@@ -38,6 +38,32 @@ The first row still has the slow copy, 6% of it. On five machines the loop fell 
 - **AES-128** and encrypting a record at a time weren't measured apart. OpenSSL 3.0 has no VAES code, and these kernels have no TLS.
 - **One frame a turn.** The docs said so, but a turn's first append started a frame alone. All others waited for that sync, a turn, their own sync and another turn.
 - **Interludes.** A loop on a clock slept through the end of a sync. It now wakes, sends the acknowledgements and any corrections that are ready, and reads nothing, since new appends would start another frame and the clock would be gone.
+
+## When to move
+
+The first threshold was a quarter of a core, and it is most of why the night cost servers more than 843e18f's. Three local nodes of ten units on 32 quiet EPYC cores, without TLS, in runs of 9 s, in turn:
+
+| | Servers, ns a defect | Median acknowledgement, ms | Median lag |
+|---|---|---|---|
+| 843e18f | 96.6, 88.8, 86.2 | 7.6, 6.9, 6.8 | 13.0, 12.0, 11.6 |
+| Socket threads from a quarter of a core | 100.3, 95.7, 95.0 | 3.9, 3.7, 3.7 | 6.5, 6.3, 6.3 |
+| None | 93.0, 93.0, 88.7 | 3.5, 3.5, 3.4 | 6.0, 6.0, 5.9 |
+
+**Half a core was wrong too.** Beside other work a full loop got only 0.55 to 0.6 of one, and in two runs never moved a connection. So the rule counts the turns' time, with their waits for a core. The night wasn't timed again under it.
+
+## Threads against shards
+
+All 10,000 streams of the big night, at a twentieth of their rates, on the same 32 cores. One copy of each stream, runs of 10 s in turn, with a fresh workload for each pair.
+
+| | Holds | Lag p50 / p99, ms | Busiest loop | Pool's thread | Nodes' cores in all |
+|---|---|---|---|---|---|
+| One node of 28 units, with its threads | 0 of 3 | 618 / 5,276, 230 / 1,565, 135 / 319 | 0.99 | 0.83 to 0.90 | 2.3 to 2.4 |
+| Four nodes of seven, as shards | **3 of 3** | 11.6 / 23, 10.9 / 22, 11.2 / 25 | 0.63 to 0.66 | None | 3.5 to 3.6 |
+
+**So threads don't fill a large machine, and shards do.** The one loop's profile is flat, with no function over 5%, and most of it is the first touch of some part of a stream's state. The pool's thread is nearly full too, so trimming the loop wouldn't do.
+
+Shards stay an experiment. The cluster would have to know which nodes share a machine, for replicas, voters and its commands. And each would have its own links, whose packets cost most on separate machines.
+A machine of the second target has 8 cores and 625 streams, and its loop takes 0.4 of a core.
 
 ## Under faults
 

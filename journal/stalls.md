@@ -45,5 +45,7 @@ Each turned a short wait into a long one.
   On four overloaded cores, five runs each way showed no clear difference: the p99 of acknowledgements was 49 to 103 ms before and 21 to 111 after. One link there brings a sixth of the bytes.
 - A frame over 2 MiB, which is 13 ms of that load, was laid out in fresh memory, copied, and written 2 MiB at a time. So the next was larger still. The buffer now holds 32 MiB.
 
+In a later run on 25 machines, a write that stalled for over 20 ms ran for 0.6 ms and had no page fault.
+
 Two more came from reading, and weren't timed. The cache counts discarded batches, so it covered only 1.7 s of that load, and lost the start of a slow stream's window of 3 s. A stream that holds little now stays in it.
 And the scrubber read 2 MB/s of batches that were about to be discarded, in bursts of small reads. A pass now leaves out what is written during it.
