@@ -152,3 +152,7 @@ Question: the same, and do the moves end?
 - Outside the faults' first seconds and the 50 s with three machines, at most 0.06% of any phase's rounds were late. That includes the slowed machine and the return.
 - What is left: with three machines, 60 to 360 streams are late together every few seconds, mostly in seconds that the probes don't excuse. That isn't traced.
   Three or four such moments fail a stream whose windows last a second.
+
+## Without BBR, and with legs
+
+Question: links now use Reno, and long windows are decoded as their rounds come. Are the spells with three machines gone, and does the target hold in three runs of three?

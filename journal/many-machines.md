@@ -71,3 +71,15 @@ ec548a7a, one run with seed 7003, on Zen 5. Two machines were slowed from 60 to 
 ## With smaller shares for mediocre machines
 
 Question: do all fit machines now carry load while the rack is lost, and does that hold? If not, what part of the load does?
+
+d4116739, on one new set of Zen 5 machines, with the same faults. Each load ran once, on an empty cluster. **Neither holds.** Nothing was wrong, missing or refused, and the probes excused no second for all cells.
+
+| Load | Seed | Lag p50 / p99, ms | Streams over 50 ms | Late rounds: calm, two slow, the loss's first 10 s, its rest, the return's first 20 s | ns a defect | Moves | Longest gap |
+|---|---|---|---|---|---|---|---|
+| The whole part | 7004 | 15 / 53 | 1,252 of 3,120 | 3.0, 0.4, 3.9, 0.8, 0.6% | 61 + 22 | 688 | 1.3 s |
+| Half (`--machines 12.5`) | 7005 | 9.2 / 26 | 1 of 1,570 | 0.03, 0.02, 0.05, 0.08, 0.03% | 77 + 27 | 334 | 1.1 s |
+
+- That one stream has d=51 and 101 rounds a second. One of its hundred corrections was late.
+- All 18 fit machines now carry load while the rack is lost. One cell with a dead and a slow machine had only 0.3% of its rounds late.
+- The misses are where hosts add faults of their own. In calm they took 14 to 25% of three machines of one cell, which had 16% of its rounds late. The other cell with a dead and a slow machine needed a third that lost 7 to 23%.
+- The run before had 70% more packets than the first, from a quicker turn in two client loops. One loop and fuller packets took most of that back.
