@@ -23,7 +23,7 @@ The floor is a write and a read on each end, and one handshake for each pair of 
 | Before | 0.36, 1.39, 1.83 | 6, 188, 250 | 9.5 s |
 | Kept connections | 0.34, 0.85, 1.24 | 9, 32, 27 | 1.9 s |
 
-The cores are those of threads that were still running, so they leave out the askers, in both rows. A question still takes a thread.
+The cores are those of threads that were still running, so they leave out the askers, in both rows. A question still takes a thread. The starved job itself wasn't run again.
 
 ## Off the loop
 

@@ -41,7 +41,7 @@ The first row still has the slow copy, 6% of it. On five machines the loop fell 
 
 ## When to move
 
-The first threshold was a quarter of a core, and it is most of why the night cost servers more than 843e18f's. Three local nodes of ten units on 32 quiet EPYC cores, without TLS, in runs of 9 s, in turn:
+The first threshold was a quarter of a core, and it is over half of why the night cost servers more than 843e18f's. Three local nodes of ten units on 32 quiet EPYC cores, without TLS, in runs of 9 s, in turn:
 
 | | Servers, ns a defect | Median acknowledgement, ms | Median lag |
 |---|---|---|---|

@@ -18,6 +18,7 @@ Three machines have six such links, and need all of them.
 | 1,500 bytes, 8 MB/s, 2 ms | 143 ms at 10 s and at 23, and 144 at 33 | None | None |
 
 Links now choose Reno, which needs no privilege. An earlier run under Reno had shown no gain, but its hosts took up to 42% of a machine.
+On five machines that were short of CPU, the two didn't differ. That BBR made the three machines' spells is thus still an inference.
 The price is a slower recovery from loss on a long, fast path.
 
 ## A new link's first seconds
