@@ -50,6 +50,31 @@ Each row changes one thing from the first. Errors and µs; times move by 10% bet
 Small codes wanted more than their distance gave them. With about the effort of d=15, five of six circuits at d=5 to 9 made 3 to 10% fewer errors, in 1.4 to 3 times the time. So d counts as at least 15.
 The price is that a small code near its threshold is slower than cPM. With 5% readout noise nothing helped: 0.98 of cPM's errors either way.
 
+### Less effort
+
+The rule was then at 5.5 times cPM's speed, for d=15 to 25, and its profile was flat. So effort was cut instead. Each row changes the first, on the same shots.
+Times are single runs on a loaded machine, and move by 15% or more. Errors differ by about 2 and 3% by chance.
+
+| | d=15, 0.3% | d=23, 0.4% | Shalby et al., GT 7x14 |
+|---|---|---|---|
+| As above | 912, 1,057 | 375, 4,418 | 1,089 |
+| 0.7 of the margin | 924, 761 | 387, 3,290 | |
+| 0.35 of the margin | 920, 986 | 388, 2,786 | |
+| Half the trials | 932, 658 | 400, 3,115 | |
+| 0.7 of the lead that stops them | 941, 877 | 421, 3,314 | |
+| Three half-passes a trial | 956, 1,022 | 399, 3,672 | |
+| Trials that go on from earlier ones (`experiments/chained-trials.patch`) | 946, 815 | 396, 3,528 | |
+| 0.6 of the margin, half the trials, 1.5 times the lead (**taken**) | 935, 805 | 376, 3,690 | 1,097 |
+| That, chained | 955 | 391 | 1,151 |
+| That, with nudges of 11 and 6 | 979, 740 | 413, 2,891 | 1,098 |
+
+Stopping early costs more than a low cap on the trials does. At d=19 and 0.3%, where nothing was tuned, the new constants made 447 errors against 451 on the same shots.
+Three alternating runs took 2.95 to 2.99 s of CPU against 3.82 to 3.84. On separate fresh shots at five points, their share of cPM's errors was 0.57, where the old ones' had been 0.51.
+That is about twice the error of such a difference, and the paired runs put the loss at 1%.
+
+A logistic fit of the last choice to costs, votes, remembered cycles and the cycle's length gained nothing across a seam, and 5% on the GT circuit alone. Of the errors, 13 to 27% never meet a rival.
+Lattice surgery at d=5 stays near 0.8 of cPM's errors: three times the effort gave 883 and 965 errors, against 905 and 966.
+
 ## Time
 
 The floor is the trials' half-passes, at the kernel's own cost for a defect. At d=25 and 0.3% the kernel takes about half the time, so perfect code around it would gain at most twice. The rest is flat:

@@ -19,7 +19,7 @@ One core reads those from memory in about 3 µs. So the floor is near twice, and
 | **Two shifts for an edge, guided and unguided** | Chosen. Zero changes nothing, and they fit one item after the defects, so the log, the codec and the pool are as they were. |
 
 A probability's exponent and next three bits index a table, which edges with the same chances share. So no logarithm is taken for a shot, and floats and doubles give the same edges.
-Offers stay the model's. They would need the backer's probability too, and that is a likely part of what is left against correlated PyMatching.
+Offers stay the model's. They would need the backer's probability too. At d=7 the errors are level with correlated PyMatching's all the same.
 
 ## Time
 
