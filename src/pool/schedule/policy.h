@@ -76,6 +76,8 @@ constexpr Duration kLeastLeg = microseconds(2500);
 constexpr Duration kLegBox = milliseconds(6);
 constexpr double kScoutsPerLeg = 2;
 static_assert(kLeastLeg < kLegBox && kLegBox < kLongBox);
+/// Of one stream's complete windows, as after a takeover.
+constexpr uint32_t kMostWindowsInLegs = 2;
 /// The last but one starts its time and this long before the window's last round is expected.
 constexpr Duration kLegMargin = milliseconds(15);
 /// In rounds. Clusters last longer on larger and noisier devices, so the first guess goes by a round's

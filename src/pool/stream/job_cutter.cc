@@ -66,9 +66,9 @@ std::optional<JobCutter::Awaited> JobCutter::awaited() const {
                  available - window_start(windowing_, next_)};
 }
 
-Job JobCutter::preview(Round rounds) const {
-  const Segment whole = awaited().value().segment;
-  const Round end = std::clamp(whole.window.begin + rounds, whole.begin, whole.end);
+Job JobCutter::preview() const {
+  const auto [whole, rounds] = awaited().value();
+  const Round end = std::min(whole.window.begin + rounds, whole.end);
   Job job{.extent = {next_, static_cast<uint32_t>(end - whole.begin), latest_.shot_length},
           .input_end = window_start(windowing_, next_) + rounds};
   add_input(job);

@@ -22,8 +22,8 @@ class JobCutter {
   };
   /// Nothing if none of its own rounds has come.
   std::optional<Awaited> awaited() const;
-  /// Its job, as if its window ended after so many rounds.
-  Job preview(Round rounds) const;
+  /// Its job, as if its window ended with those.
+  Job preview() const;
 
  private:
   /// Sets what follows from the job's extent and `input_end`.

@@ -13,12 +13,21 @@ void Legs::fit(const Segment& segment) {
   segment_end_ = segment.end;
 }
 
-Leg Legs::next(const Model& model, Job& job, uint32_t leg_end) {
-  furthest_ = std::max(furthest_, leg_end);
-  if (empty()) return {0, leg_end};
-  job.input =
-      slice_pieces(job.input, job.input.front().first + end() - least_leg_rounds(model), job.input_end);
-  return {end(), leg_end, outcomes_.back().baton};
+Leg Legs::next(const Model& model, Job& job, std::optional<LegEnds> ends) {
+  const Round start = job.input.front().first;
+  if (ends) {
+    furthest_ = std::max(furthest_, ends->own);
+    job.input_end = start + ends->scout;
+    const Round first = job.extent.first.round;
+    job.extent.rounds = std::clamp(job.input_end, first, first + job.extent.rounds) - first;
+  }
+  job.input = slice_pieces(job.input, start + (empty() ? 0 : end() - least_leg_rounds(model)), job.input_end);
+  return {end(), ends ? ends->own : 0, empty() ? Blob() : outcomes_.back().baton};
+}
+
+void Legs::give_up() {
+  *this = {};
+  has_given_up_ = true;
 }
 
 void Legs::add(uint32_t end, Outcome outcome) {
@@ -62,14 +71,25 @@ void LegPacer::on_baton(bool has_held) {
   scout_ = std::clamp(scout_ * (has_held ? kScoutShrinks : kScoutGrows), shortest_scout_, longest_scout_);
 }
 
-std::optional<LegPacer::Next> LegPacer::next(const Legs& legs, Round present, Round rounds, uint32_t units,
-                                             Time now) const {
+// After a refutation it must get further than before, or the same legs would fail again.
+double LegPacer::full_length(const Legs& legs, uint32_t units) const {
+  return std::max({rounds_in(kLegBox * std::min(units, kNarrowGrid)), kScoutsPerLeg * scout_,
+                   static_cast<double>(legs.furthest() - legs.end())});
+}
+
+std::optional<LegEnds> LegPacer::next_of_backlog(const Legs& legs, Round rounds, uint32_t units) const {
+  const double full = full_length(legs, units);
+  if (static_cast<double>(rounds - legs.end()) < std::max(rounds_in(kLongBox * units), 2 * (full + scout_)))
+    return std::nullopt;
+  const uint32_t end = legs.end() + static_cast<uint32_t>(full);
+  return LegEnds{end, end + static_cast<uint32_t>(scout_)};
+}
+
+std::optional<LegEnds> LegPacer::next(const Legs& legs, Round present, Round rounds, uint32_t units,
+                                      Time now) const {
   const auto scout = static_cast<uint32_t>(scout_);
-  const auto rounds_in = [&](Duration cost) { return to_seconds(cost) / round_seconds_; };
   const double begin = legs.end();
-  // After a refutation it must get further than before, or the same legs would fail again.
-  const double full = std::max(
-      {rounds_in(kLegBox * std::min(units, kNarrowGrid)), kScoutsPerLeg * scout, legs.furthest() - begin});
+  const double full = full_length(legs, units);
   const double length = std::min(static_cast<double>(present) - scout - begin, full);
   if (length < std::max<double>(scout, rounds_in(kLeastLeg))) return std::nullopt;
 
@@ -86,7 +106,7 @@ std::optional<LegPacer::Next> LegPacer::next(const Legs& legs, Round present, Ro
   if (missing < arriving_in(time) || (length < full && (!is_last_chance || length < 2 * missing)))
     return std::nullopt;
   const auto end = static_cast<uint32_t>(begin + length);
-  return Next{end, end + scout};
+  return LegEnds{end, end + scout};
 }
 
 }  // namespace seamgrid::pool

@@ -9,7 +9,13 @@
 
 namespace seamgrid::pool {
 
-/// The legs of one window that have ended so far. Rounds count from the window's start.
+/// Of a leg that isn't the last. Rounds count from the window's start.
+struct LegEnds {
+  uint32_t own = 0;
+  uint32_t scout = 0;
+};
+
+/// The legs of one window that have ended so far.
 class Legs {
  public:
   bool empty() const { return ends_.empty(); }
@@ -22,10 +28,13 @@ class Legs {
   /// didn't keep.
   void fit(const Segment& segment);
   /// The next one, for a job of the window's rounds so far, whose input it trims.
-  Leg next(const Model& model, Job& job, uint32_t end);
+  Leg next(const Model& model, Job& job, std::optional<LegEnds> ends);
   void add(uint32_t end, Outcome outcome);
   /// The next one has refuted its baton.
   void drop_last();
+  /// One has failed, so the window must go whole.
+  void give_up();
+  bool has_given_up() const { return has_given_up_; }
   /// The outcome of the whole job.
   Outcome finish(const Job& job, Outcome last);
 
@@ -33,6 +42,7 @@ class Legs {
   std::vector<uint32_t> ends_;
   std::vector<Outcome> outcomes_;  ///< Invariant: as many as `ends_`.
   uint32_t furthest_ = 0;
+  bool has_given_up_ = false;
   Round segment_end_ = 0;  ///< Of the shot.
 };
 
@@ -48,14 +58,16 @@ class LegPacer {
   /// Scouts get as long as the stream's clusters need.
   void on_baton(bool has_held);
 
-  struct Next {
-    uint32_t end;
-    uint32_t scout_end;
-  };
   /// For a window of `rounds`, of which so many have come. Nothing, if it had better wait.
-  std::optional<Next> next(const Legs& legs, Round present, Round rounds, uint32_t units, Time now) const;
+  std::optional<LegEnds> next(const Legs& legs, Round present, Round rounds, uint32_t units, Time now) const;
+
+  /// The same once all have come. Nothing, if the rest is short enough for one leg.
+  std::optional<LegEnds> next_of_backlog(const Legs& legs, Round rounds, uint32_t units) const;
 
  private:
+  double rounds_in(Duration cost) const { return to_seconds(cost) / round_seconds_; }
+  double full_length(const Legs& legs, uint32_t units) const;
+
   const double shortest_scout_;
   const double longest_scout_;
   double scout_;

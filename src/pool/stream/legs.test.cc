@@ -9,6 +9,7 @@
 #include "pool/pool_model.h"
 #include "pool/test_stream.testing.h"
 #include "pool/unit/box_run.h"
+#include "rounds/codec.h"
 #include "runtime/simulated_loop.testing.h"
 
 namespace seamgrid::pool {
@@ -18,6 +19,7 @@ using namespace std::chrono_literals;
 
 struct Seen {
   uint32_t early_legs = 0;
+  uint32_t first_legs = 0;
   uint32_t on_grids = 0;
   uint32_t refuted = 0;
   uint32_t whole = 0;
@@ -65,6 +67,7 @@ class InlineUnits final : public OwnUnits {
     auto& box = std::get<BoxJob>(order.work);
     seen_.whole += box.leg.is_whole();
     seen_.early_legs += box.leg.has_scout();
+    seen_.first_legs += box.leg.has_scout() && box.leg.begin == 0;
     seen_.on_grids += box.leg.has_scout() && box.boxes > 1;
     if (!box.leg.is_whole() && !box.leg.has_scout())
       seen_.last_legs.push_back(box.job.input_end - box.job.input.front().first);
@@ -109,10 +112,10 @@ class LegsTest : public testing::Test {
   static constexpr uint32_t kCore = 1200;
   static constexpr uint32_t kBuffer = 500;
 
-  static TestStream new_stream(Rule rule, double p_seam) {
+  static TestStream new_stream(Rule rule, double p_seam, uint32_t core = kCore) {
     NoisyModel noisy =
         compile_noisy_model(surface_code_dem({.distance = 13, .p_bulk = 0.008, .p_seam = p_seam}), "surface");
-    noisy.model = noisy.model.with_windowing({.core = kCore, .buffer = kBuffer});
+    noisy.model = noisy.model.with_windowing({.core = core, .buffer = kBuffer});
     TestStream stream(std::move(noisy), rule, 1);
     stream.add({.length = 50});  // It shows what a round costs.
     return stream;
@@ -172,6 +175,37 @@ TEST_F(LegsTest, LeaveAMalformedWindowToOneUnit) {
   stream.add({.length = kCore, .count = 2, .tamper = spoil});
   EXPECT_EQ(read(stream, 10ms), kCore);
   EXPECT_FALSE(seen_.last_legs.empty());
+}
+
+TEST_F(LegsTest, KeepWindowsThatComeAtOnceFromHoldingEveryUnit) {
+  TestStream stream = new_stream(Rule::kCorrelated, 0.05, 2 * kCore);
+  stream.add({.length = 4 * kCore, .max_batch = 1000});
+  TestReader reader(pool_, stream, {}, stream.segments()[0].rounds);
+  loop_->run_for(1s);
+  reader.let_in(stream.end().round);
+  loop_->run_for(10s);
+  EXPECT_TRUE(reader.done());
+  EXPECT_EQ(seen_.whole, 1);
+  EXPECT_GT(seen_.early_legs, 2);
+}
+
+TEST_F(LegsTest, StartAgainWhenTheModelChangesInMidWindow) {
+  TestStream stream = new_stream(Rule::kCorrelated, 0.05);
+  stream.add({.length = kCore});
+  RoundLists edges;
+  const auto decoder = pool_.open(pool_.prepare(new_stream(Rule::kCorrelated, 0.045).model()),
+                                  {.rule = Rule::kCorrelated}, [&](const CorrectionBatch& batch) {
+                                    edges.clear();
+                                    decode_rounds(batch.edges.view(), 0, batch.extent.rounds, edges);
+                                  });
+  const auto later = pool_.prepare(stream.model());
+  for (const RoundBatch& batch : stream.batches()) {
+    decoder->feed_under(batch, seen_.early_legs == 0 ? nullptr : later);
+    loop_->run_for(100ms);
+  }
+  EXPECT_EQ(seen_.first_legs + seen_.whole, 3) << "the short shot, and two starts on the long one";
+  EXPECT_EQ(seen_.refuted, 0) << "only luck would show the change at a cut";
+  EXPECT_TRUE(edges.items == stream.segments()[1].edges->items);
 }
 
 TEST_F(LegsTest, AreNotForRoundsThatComeFasterThanTheyAreDecodedOrHaveNoClock) {

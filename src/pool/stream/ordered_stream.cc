@@ -37,7 +37,7 @@ OrderedStream::OrderedStream(const Loop& loop, Scheduler& scheduler, std::functi
 }
 
 OrderedStream::~OrderedStream() {
-  if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
+  take_coming();
   for (const Entry& each : entries_) {
     if (each.task) scheduler_.cancel(*each.task, loop_.now());
   }
@@ -69,6 +69,7 @@ std::optional<Job> OrderedStream::next_job() {
   for (; !(job = cutter_.next(job_rounds_)) && !uncut_.empty(); uncut_.pop_front()) {
     const auto& [batch, model] = uncut_.front();
     if (model && model != source_->model) {
+      take_coming();  // Its legs had the old weights.
       TaskSource changed = *source_;
       changed.model = model;
       source_ = std::make_shared<const TaskSource>(std::move(changed));
@@ -104,13 +105,11 @@ bool OrderedStream::submit_jobs() {
     const Duration cost = cost_of(*job, weight);
     entries_.push_back({source_, job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
     undelivered_ += cost;
-    if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
     const Windowing& windowing = source_->model->model().windowing();
-    if (!coming_.legs.empty() && job->is_one_segment(windowing)) {
-      coming_.legs.fit(job->segment(windowing, 0));
-      entries_.back().legs = std::move(coming_.legs);
+    if (Legs legs = take_coming(); (!legs.empty() || legs.has_given_up()) && job->is_one_segment(windowing)) {
+      legs.fit(job->segment(windowing, 0));
+      entries_.back().legs = std::move(legs);
     }
-    coming_ = {};
     if (pacer_) pacer_->on_window(loop_.now());
     submit_rest(first_number_ + entries_.size() - 1, std::move(*job));
   }
@@ -123,23 +122,26 @@ std::optional<std::vector<EdgeIndex>> OrderedStream::carried_on() const {
   return entries_.back().outcome->carried_out;
 }
 
+Legs OrderedStream::take_coming() {
+  if (coming_.task) scheduler_.cancel(*coming_.task, loop_.now());
+  return std::exchange(coming_, {}).legs;
+}
+
 bool OrderedStream::submit_early_leg() {
-  if (!pacer_ || coming_.task || coming_.has_failed || (!entries_.empty() && !entries_.back().outcome))
+  if (!pacer_ || coming_.task || coming_.legs.has_given_up() ||
+      (!entries_.empty() && !entries_.back().outcome))
     return false;
   const std::optional<JobCutter::Awaited> awaited = cutter_.awaited();
   if (!awaited) return false;
   coming_.legs.fit(awaited->segment);
-  const std::optional<LegPacer::Next> next =
+  const std::optional<LegEnds> next =
       pacer_->next(coming_.legs, awaited->present, awaited->segment.window.rounds(), scheduler_.local_units(),
                    loop_.now());
   if (!next) return false;
-  Job job = cutter_.preview(next->scout_end);
+  Job job = cutter_.preview();
   if (!job.carried_in) job.carried_in = carried_on();
-  submit(coming_.task,
-         leg_task(coming_.legs, std::move(job), next->end, [this, end = next->end](TaskResult result) {
+  submit(coming_.task, leg_task(coming_.legs, std::move(job), next, [this](const TaskResult&) {
            coming_.task = nullptr;
-           coming_.has_failed = !result.outcome && !result.refutes_baton;
-           if (result.outcome) coming_.legs.add(end, std::move(*result.outcome));
            submit_early_leg();
          }));
   return true;
@@ -147,19 +149,30 @@ bool OrderedStream::submit_early_leg() {
 
 void OrderedStream::submit_rest(uint64_t number, Job job) {
   Entry& its = entry(number);
-  if (its.legs.empty()) return submit(number, std::move(job), its.cost);
-  submit(its.task, leg_task(its.legs, job, 0,
-                            [this, number, whole = std::make_shared<const Job>(job)](TaskResult result) {
-                              entry(number).task = nullptr;
-                              if (!result.outcome) return submit_rest(number, *whole);
-                              result.outcome = entry(number).legs.finish(*whole, std::move(*result.outcome));
-                              on_job(number, std::move(result));
-                              deliver_ready();
-                            }));
+  // A window that is all there would hold every unit for long, and outgrow their caches. One far down a
+  // backlog is left to the bulk workers.
+  const Windowing& windowing = source_->model->model().windowing();
+  std::optional<LegEnds> ends;
+  if (pacer_ && !its.legs.has_given_up() && number < first_number_ + kMostWindowsInLegs &&
+      job.is_one_segment(windowing))
+    ends = pacer_->next_of_backlog(its.legs, job.segment(windowing, 0).window.rounds(),
+                                   scheduler_.local_units());
+  if (its.legs.empty() && !ends) return submit(number, std::move(job), its.cost);
+  Task task = leg_task(its.legs, job, ends,
+                       [this, number, whole = std::make_shared<const Job>(job)](TaskResult result) {
+                         entry(number).task = nullptr;
+                         if (!result.outcome) return submit_rest(number, *whole);
+                         result.outcome = entry(number).legs.finish(*whole, std::move(*result.outcome));
+                         on_job(number, std::move(result));
+                         deliver_ready();
+                       });
+  task.source = its.source;
+  submit(its.task, std::move(task));
 }
 
-Task OrderedStream::leg_task(Legs& legs, Job job, uint32_t end, std::function<void(TaskResult)> done) {
-  Leg leg = legs.next(source_->model->model(), job, end);
+Task OrderedStream::leg_task(Legs& legs, Job job, std::optional<LegEnds> ends,
+                             std::function<void(TaskResult)> done) {
+  Leg leg = legs.next(source_->model->model(), job, ends);
   const double weight = weight_of(job.input_bytes(), job.input_end - job.input.front().first);
   const Duration cost = from_seconds(weight * seconds_per_weight_);
   const auto on_result = [=, this, &legs, done = std::move(done)](TaskResult result) {
@@ -167,10 +180,11 @@ Task OrderedStream::leg_task(Legs& legs, Job job, uint32_t end, std::function<vo
     if (result.outcome) {
       learn_cost(weight, cost, result,
                  result.units > 1 ? source_->model->planner().relative_work(result.units) : 1);
+      if (ends) legs.add(ends->own, *std::exchange(result.outcome, std::nullopt));
     } else if (result.refutes_baton) {
       legs.drop_last();
     } else {
-      legs = {};
+      legs.give_up();
     }
     done(std::move(result));
   };

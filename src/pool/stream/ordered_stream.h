@@ -38,7 +38,6 @@ class OrderedStream final : public StreamDecoder {
   struct Coming {
     Legs legs;
     TaskPtr task;  ///< The leg under way.
-    bool has_failed = false;
   };
 
   bool awaits_first_result() const;
@@ -51,11 +50,13 @@ class OrderedStream final : public StreamDecoder {
   void submit(TaskPtr& place, Task task);
   /// What the entry's legs leave of its job.
   void submit_rest(uint64_t number, Job job);
+  /// Cancels the leg under way.
+  Legs take_coming();
   /// Returns whether it was time for one.
   bool submit_early_leg();
-  /// `job` has the window's rounds so far. A refuted leg is dropped before `done` is called, and a failure
-  /// drops all.
-  Task leg_task(Legs& legs, Job job, uint32_t end, std::function<void(TaskResult)> done);
+  /// `job` has the window's rounds so far. Any result but the last leg's outcome is in `legs` before `done`
+  /// is called.
+  Task leg_task(Legs& legs, Job job, std::optional<LegEnds> ends, std::function<void(TaskResult)> done);
   /// What the last job carries into the next, if that is known.
   std::optional<std::vector<EdgeIndex>> carried_on() const;
   void learn_cost(double weight, Duration expected, const TaskResult& result, double relative_work);
