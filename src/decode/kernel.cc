@@ -60,7 +60,12 @@ void check_fits_kernel(const Model& model, Round shot_length) {
   const Windowing& windowing = model.windowing();
   const Round rounds = windowing.core == 0 ? shot_length : windowing.core + 2 * Round{windowing.buffer};
   uint64_t widest = 0;
-  for (const RoundKind& kind : model.kinds()) {
+  // A shot's ends have larger rounds, but few.
+  const Round middle = shot_length == kEndless ? model.folding().head : shot_length / 2;
+  const Round period = model.folding().period;
+  const Round end = shot_length == kEndless ? middle + period : std::min(middle + period + 1, shot_length);
+  for (Round round = middle; round < end; round++) {
+    const RoundKind& kind = model.kind(round, shot_length);
     for (size_t part = 1; part < kind.part_starts.size(); part++)
       widest = std::max<uint64_t>(widest, kind.part_starts[part] - kind.part_starts[part - 1]);
   }
