@@ -3,8 +3,8 @@
 **Roofline.** From d=15 to d=51 a round's work grows 5 to 12 times, so flat time needs that speed-up from one window. At 0.5% the simulated floor of time
 slices is 0.81 of d=15's time under `plain`, and 1.01 under today's default rule. [grid-strides.md](grid-strides.md#roofline) traces where the rest goes.
 
-**Nearly.** From d=15 on one core to d=51 on 19 to 24 threads, one window's time per round rises 1.2, 1.4 and 1.5 times, at 0.1, 0.3 and 0.5% bulk
-noise, while the work rises 5, 9 and 12 times. With many windows in flight it falls. [The manual](../docs/performance.md#time-per-round-against-distance)
+**Nearly.** From d=15 on one core to d=51 on 19 to 24 threads, one window's time per round rises 1.2 to 1.5 times, at 0.1 to 0.5% bulk
+noise, while the work rises 5 to 12 times. With many windows in flight it falls at 0.1%, and is level at 0.3%. [The manual](../docs/performance.md#time-per-round-against-distance)
 has the figures, and [chain.md](chain.md) says what keeps the curve from being flat.
 
 **Decision.** The default grid is a [chain of time slices](chain.md), `2x1xT`. It takes tens to hundreds of exchanges, where we had

@@ -173,6 +173,33 @@ What lost, or was only counted:
 
 In the service, 92% of the units' time is in the program's own code and 2% in the system, with the benchmark's profile. So there is nothing to win around the kernel either. We found no idea that makes growth much cheaper with the same edges.
 
+### The fourth round
+
+The aim was still 0.8, and **it gained 2% at most.** In the service on a quiet Zen 3, the night's units took 71, 82 and 78 ns a defect, in turn with `843e18f`'s 70, 75 and 79. We had suspected their polling and waking of the servers' higher cost,
+but that is in the nodes: 18.5 to 20.4 ns against 12.2 to 14.0. Under the big night, a unit spends 2.5% of its time in the system, and no function has over 8%.
+
+Each row is by itself, on the busy Xeon with AVX-512, and is good to about 0.01.
+
+| Change | The big night | The night |
+|---|---|---|
+| **Batches of 65,000 positions, not 33,000.** Kept. | 0.98, in two runs | 0.997 |
+| Of 131,000; of 400,000 | 0.98; 0.985 | |
+| Relabelling tests bits into masks, without shifts | 0.99 | 1.00 |
+| It skips the lists of 64 owners that have no news | 1.01 | 1.02 |
+| Claims' bytes are made by vectors before they are staked | 1.01 | 1.02 |
+| Woken rows aren't prefetched a second time | 1.02 | 1.03 |
+| Tables are prefetched up to 64 bytes a defect, not 24; not at all | 0.99; 1.00 | |
+
+We counted each stride's work, in search of a new idea for growth. A batch of the big night had 3,300 defects and 40 strides, and a nearly empty stride takes about 1,100 cycles, so fixed costs are an eighth of the time.
+These ideas ended on paper:
+
+| Idea | Why not |
+|---|---|
+| A growing row's cell holds its reach less the tick, so strides add nothing | Starts and stops are 2.3 stores a defect, and the additions only 1.9. |
+| A lone defect starts at half its lightest edge, before which nothing can fill | A tenth of the visits, but resuming those rows costs half of that again. About 1%. |
+| Settle small clusters by a table, and let them sleep like couples | They must mark their rows so that others can find them, which is most of their cost. |
+| Share the overlap of consecutive windows, by [batons](legs.md) | It needs a scout that is longer than a Z-basis buffer. It could save a sixth in the X basis. |
+
 ## Cold memory
 
 **Problem.** A unit's first large windows took 25 to 50 ms where 6 were expected, with only 4 to 10 page faults. On those virtual machines a fresh

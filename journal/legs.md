@@ -48,8 +48,9 @@ So only a leg that saves 2.5 ms is run. A window that outgrows the cache takes l
 | A stream's first window still took 0.7 s. A node opened a decoder only once a window was complete. | It opens one after 128 rounds. |
 | The last leg was 45% of a d=51 window, since generators sent it in three or four even parts. | The last part is 60 ms of rounds. |
 | A sweep ends an endless shot by declaring its length, which can stretch the segment over its buffer. | Only the legs in that buffer are dropped. |
-| All 120 streams were 200 to 300 ms late at a sweep's stop, and half of them at its start. We blamed the burst of last windows. A profile showed the generators building the kernel's tables, to see whether each large window fits. | They do so only within a factor of three of the limit. |
+| All 120 streams were 200 to 300 ms late at a sweep's stop, and half of them at its start. We blamed the burst of last windows. A profile showed the generators building the kernel's tables, to see whether each large window fits. | They do so only within a factor of three of the limit. Our first cure went by a shot's widest round, its last, and so missed the three largest streams. At d=51 the check fell from 140 ms to a microsecond. |
 | Near percolation a scout is 35 ms of work or more, on one unit, while up to nine others poll for it. | No box is shorter than the scout. A leg whose boxes would pass 25 ms is bulk. |
+| After a takeover a window is all there, so it would run whole. | It runs in legs too. We didn't time that. |
 
 ## Results
 
@@ -58,8 +59,12 @@ So only a leg that saves 2.5 ms is run. A window that outgrows the cache takes l
 | | Median lag | The d=51 X stream's median | The worst stream's median | Servers' ns a defect | On grids |
 |---|---|---|---|---|---|
 | Whole windows | 8.0, 7.1, 7.4 | 770, 506, 537 | 770, 506, 537 | 166, 158, 156 | 58 to 61% |
-| Legs, without the last two cures | 5.5, 5.4, 5.6 | 10, 9, 10 | 16, 29, 15 | 143, 140, 145 | 54 to 55% |
+| Legs, with the first three cures | 5.5, 5.4, 5.6 | 10, 9, 10 | 16, 29, 15 | 143, 140, 145 | 54 to 55% |
+| With boxes that fit their scouts, and the generators' first cure. Later runs, of 30 s. | 6.1, 6.2, 6.2 | 9, 10, 11 | | 137, 139, 138 | 53 to 54% |
 
 A leg on one unit doesn't count as a grid.
+
+In the last row's runs the p99 of all rounds was 21, 17 and 18 ms, from 248, 459 and 235. Until the stop, 1, 0 and 1 of the 120 streams had over 1% of their rounds late. **With the stop, 22, 17 and 22 miss, so those runs don't hold.**
+A sweep ends all its windows at once. That took up to 82 ms, and up to 145 for the three streams that still built tables. We haven't run it since their cure, nor for the whole 300 s, in which only a last segment of over 3 s can fail a stream.
 
 In one run of the big night on 25 machines, the endless d=51 streams then had a median lag of 15.7 ms, and those at d=39 had 15.6. Other changes and other hosts lay between the two runs, so compare only within each.
