@@ -157,7 +157,7 @@ Against the old row, the time is 0.54, 1.06 and 1.55 of d=15's.
 
 That was the cause. A lone stream now reads ahead from its start, and in three runs in turn d=15 took 0.64, 1.23 and 1.79 with many in flight, where `843e18f` took 0.67, 1.10 and 1.84.
 But d=51 went back too, to 0.49, 1.20 and 2.48. So its gain in the table was probably the same limit's, which kept thirty bulk threads off cores that were already full. We left that: it lasted only for a stream's first two seconds.
-One window's ratio was 1.22, 1.33 and 1.45 in those runs. The chain hadn't changed, so the difference from the table is noise.
+One window's ratio was 1.22, 1.26 and 1.54 in those runs. The chain hadn't changed, so the difference from the table is noise.
 
 Boxes that cut space are still not built. They would help with the waits at 0.5%, but only on more whole cores than we have.
 
