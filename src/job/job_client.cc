@@ -109,7 +109,7 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
   const PlannedRun planned(job, run, reader());
   RunCounts counts;
   if (run.state == RunState::kRunning) {
-    counts.gather(cluster_.client(), catalog_.members, run.tag);
+    counts.gather(cluster_.client(), catalog_.members, run.tag, /*is_a_glance=*/outlook != nullptr);
     // If it has ended meanwhile, its streams may have gone.
     const JobRecord later = find(job.id);
     if (const JobRun* same = later.run(run.tag); same != nullptr && same->has_ended())

@@ -13,6 +13,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kGatherTimeout = std::chrono::seconds(5);
+constexpr Duration kGlanceTimeout = std::chrono::seconds(1);
 
 using Sightings = std::map<NodeId, std::vector<StreamSighting>>;
 
@@ -179,19 +180,24 @@ void RunCounts::add(const StreamSighting& stream) {
 }
 
 std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                                   RunTag run) {
+                                   RunTag run, bool is_a_glance) {
   using Detail = StreamSighting::Detail;
   Sightings told;
   std::string failure;
-  for (auto& [node, answer] :
-       client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, Detail::kDone, true}), kGatherTimeout)) {
-    if (!answer.reply) {
-      failure = answer.failure;
-      continue;
+  const auto ask_how_far = [&](Duration timeout) {
+    for (auto& [node, answer] :
+         client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, Detail::kDone, true}), timeout)) {
+      if (!answer.reply) {
+        failure = answer.failure;
+        continue;
+      }
+      told[node] = std::move(answer.reply->streams);
+      progress.merge(answer.reply->progress[run]);
     }
-    told[node] = std::move(answer.reply->streams);
-    progress.merge(answer.reply->progress[run]);
-  }
+  };
+  if (is_a_glance) ask_how_far(kGlanceTimeout);
+  if (told.size() < majority_of(nodes.size())) ask_how_far(kGatherTimeout);
+
   // Each turn but the last drops a node.
   for (RunCounts whole; told.size() >= majority_of(nodes.size());) {
     std::map<NodeId, std::future<JobSurvey>> replies;

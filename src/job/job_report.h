@@ -14,8 +14,10 @@ struct RunCounts {
 
   void add(const StreamSighting& stream);
   /// Asks all nodes how far their cursors are, and then one node for each whole cursor. Returns those that
-  /// answered. Throws `Unavailable` unless they are a majority.
-  std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run);
+  /// answered. Throws `Unavailable` unless they are a majority. If it `is_a_glance`, it hardly waits for the
+  /// rest.
+  std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                          bool is_a_glance = false);
   /// The tallies of the run's streams, by point. If `progress` has more, a stream is away or deleted, and
   /// that is given.
   std::vector<Tally> logged_tallies(const PlannedRun& run) const;
