@@ -50,8 +50,12 @@ The start used 27 cores throughout: 3.1 CPU s for each node and 1.1 for each gen
 The lost rack had the lead, and all served again 8.5 s after its return.
 
 Each node that a command asks costs it about 10 ms, for a handshake. `job list` asked all 80, as did each turn of `job wait`, and `submit` asked them at least six times. A change now asks three first, and `submit` asks all four times.
+`job show` gives a silent minority 1 s in place of 5. Beside one paused node of three it takes 3.0 to 3.4 s, and took 7.0 to 7.1.
+
+Replacing a dead rack is slow and cheap. On 24 nodes with 2,500 idle streams and three free cores, 1,565 copies moved in 70 s. Meanwhile each node took 0.03 of a core more, and wrote 1 MB/s.
 
 ## Left
 
-- `job show` and a run's end wait 5 s for silent machines, since they can't tell which streams those have.
+- `job fetch` of a running job and a run's end wait 5 s for silent machines, since they can't tell which streams those have.
+- Each node saves its whole catalog up to five times a second while it changes.
 - A result of 10,000 streams has 5 MB, and at most about 30 after a night that fills every stream's 128 late spells. Every node keeps it until the job is deleted.

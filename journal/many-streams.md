@@ -76,7 +76,7 @@ So one run of three holds with it, and none without, where most streams are late
 
 One node fails for want of its loop. On five, every late round came in the 2 s of the stop, while all five journals waited 45 to 74 ms for one sync.
 
-**Wrong guess: the last cursors,** which raise the bytes written only two or three times. At the stop all rounds are released, so each journal shrinks, and unlinks what two spare files can't take.
+The last cursors raise the bytes written only two or three times. The likelier cause is that at the stop all rounds are released, so each journal shrinks, and unlinks what two spare files can't take.
 The same follows any backlog, on all of a stream's replicas at once, and a job's end frees its models too. Beside a writer that syncs 64 KB each millisecond, on ext4 with `discard`:
 
 | Five files of 64 MB, three runs | The longest sync, ms |
@@ -86,6 +86,7 @@ The same follows any backlog, on all of a stream's replicas at once, and a job's
 | Each cut by 1 MB every 20 ms | 13, 41, 18 |
 
 `SlowRemover` does the last, at half that pace. More spare files would only move the threshold, and keep the room for good.
+**The five nodes haven't run again with it, so that cause is inferred.** One overloaded node at 0.004 of the rates did free three segments so, but from 1 s after its stop on.
 
 ## Models once on a disk
 
@@ -126,6 +127,15 @@ By reading: late spells, lists of generators and timelines were bounded already,
 
 Memory was still rising, though more slowly. Heap profiles of a run of 9 minutes, with 36 faults and 36 other jobs, showed no leak. From its second minute to its last, a generator gained 7 MB, of scratch space and histograms, and a node 12 MB of batches in memory.
 But a node's size swung by 40 MB and more, and the profiles caught the scrubs with 12 and 24 MB of fresh memory, into which they read whole files. They now use 128 KB.
+
+The first 90 minutes of a two-hour run of 60c96eb, on three nodes with TLS and 125 streams, gave these medians for each quarter of an hour, in MB. None of these processes was started again.
+
+| Minutes | 15 | 30 | 45 | 60 | 75 | 90 |
+|---|---|---|---|---|---|---|
+| A node's own memory | 237 | 236 | 256 | 253 | 254 | 249 |
+| A generator's | 160 | 171 | 189 | 197 | 183 | 180 |
+| An etcd's | 17 | 19 | 22 | 23 | 23 | 23 |
+| All on the disk | 1,894 | 1,895 | 1,895 | 1,895 | 1,896 | 1,896 |
 
 Twelve simulated hours, with a fault each minute, took 8 minutes. The largest journal was the same in both halves. In one simulated hour the heap gained 12 MB, of which 11 were the checker's history.
 `far_rounds.test.cc` draws, decodes and checks rounds around 2^31, 2^32, shot 2^32 and 10^13.

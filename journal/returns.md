@@ -51,6 +51,7 @@ Five nodes with 625 streams each came back together. In the next second each sur
 So the pace had held nothing back. On local nodes with few bytes to copy, a return's questions alone take a survivor's loop about 25 ms, in two bursts.
 
 The pace takes its usual answer from its first three trips, which wait behind those questions, and kept it for 2 s. Its periods now start at 250 ms, and double. That cause is inferred: a unit test shows it, and no trace of those machines does.
+In the next run, which had many other changes and other hosts, 0.6% of the rounds in the return's 20 s were late, against 3.2%. One survivor's loop still spent 220 ms of the first second in long turns.
 
 ## A paused peer
 
