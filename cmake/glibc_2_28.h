@@ -3,7 +3,9 @@
 // What the code uses of later versions of glibc. scripts/wheel puts this before every file.
 
 #include <dirent.h>
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -31,14 +33,31 @@ inline void closefrom(int first) {
   close(list);
 }
 
-inline int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
+// These two are the system's own where it has them. Before glibc 2.30, they can only go by the wall clock.
+
+inline timespec by_wall_clock(clockid_t clock, const timespec* deadline) {
   constexpr long kSecond = 1'000'000'000;
-  const auto now = [](clockid_t which) {
-    timespec time{};
-    clock_gettime(which, &time);
-    return time.tv_sec * kSecond + time.tv_nsec;
-  };
-  const long end = deadline->tv_sec * kSecond + deadline->tv_nsec - now(clock) + now(CLOCK_REALTIME);
-  const timespec by_wall_clock{end / kSecond, end % kSecond};
-  return sem_timedwait(semaphore, &by_wall_clock);
+  timespec own{};
+  timespec wall{};
+  clock_gettime(clock, &own);
+  clock_gettime(CLOCK_REALTIME, &wall);
+  const long nanoseconds = kSecond + deadline->tv_nsec - own.tv_nsec + wall.tv_nsec;
+  return {deadline->tv_sec - own.tv_sec + wall.tv_sec - 1 + nanoseconds / kSecond, nanoseconds % kSecond};
+}
+
+inline int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
+  static const auto own = reinterpret_cast<decltype(&sem_clockwait)>(dlsym(RTLD_NEXT, "sem_clockwait"));
+  if (own != nullptr) return own(semaphore, clock, deadline);
+  const timespec end = by_wall_clock(clock, deadline);
+  return sem_timedwait(semaphore, &end);
+}
+
+#define _GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT 1
+inline int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
+                                  const timespec* deadline) {
+  static const auto own =
+      reinterpret_cast<decltype(&pthread_cond_clockwait)>(dlsym(RTLD_NEXT, "pthread_cond_clockwait"));
+  if (own != nullptr) return own(condition, mutex, clock, deadline);
+  const timespec end = by_wall_clock(clock, deadline);
+  return pthread_cond_timedwait(condition, mutex, &end);
 }
