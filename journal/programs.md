@@ -41,11 +41,19 @@ Fifty merges, as the program's errors over those of the joined circuit decoded w
 |---|---|---|---|---|---|
 | With branches, `bench/program.py`, core of three buffers | 5 | 0.1%, 5% | Outcomes | 3,860 | 3,941 |
 | The same | 5 | 0.3%, 8% | Outcomes | 5,537 | 5,619 |
+| The same, with the default core | 5 | 0.1%, 5% | Outcomes | 3,777 | 3,726 |
 | Without, Z basis | 3 | 0.1%, 5% | Outcomes | 5,157 | 5,251 |
 | The same | 5 | 0.1%, 5% | Outcomes | 1,931 | 1,905 |
 | The same | 7 | 0.2%, 10% | Outcomes | 5,268 | 5,268 |
 | Without, X basis | 5 | 0.1%, 5% | Shots | 958 | 941 |
 | The same | 7 | 0.2%, 10% | Shots | 761 | 756 |
+
+With branches, each of four runs chose its own, and the other shots replay those choices.
+
+## Time
+
+At d=15, 0.1% and a 10% seam, the example compiles in 11 s to 2.6 MB, with a buffer of 20. From Python a round then takes 7.5 µs on a busy Xeon, against 1.2 to 1.6 for a memory of that size.
+Its windows decode each round three times. Converting takes 18%, since the example measures its checks in another order than it declares their detectors, and Python about 12%.
 
 ## New noise
 
