@@ -226,3 +226,18 @@ Ignoring all of a recovery coordinator's requests would block a drain for ever o
 replica without the model ignores only appends that vouch for entries, and counts as catching up only if it holds some.
 
 Found by reading: threads that waited to upload one model each tried a dead node in turn. They now share a failure, as they did a success.
+
+## The writer's rare cases
+
+| Case | What happens |
+|---|---|
+| 64 KiB more are unacknowledged than it has committed in about 0.5 s, or 8 MiB | The writer holds back further batches, since a takeover must copy that tail. What it has committed counts for more with the shortest round trip and the wait for the disk, up to threefold. At 32 MiB it takes no more. |
+| A replica has no room | It says so with its last acknowledgement, and gets no new batches. When it has room again, it tells the writer, and keeps that room for one batch. The producer is told only if no majority can take them. Committed batches, recovered batches and seals are never refused, though a full replica may fetch the batches from its peers. |
+| A replica refuses batches that were on their way | The writer offers the same bytes again when there is room. It has one batch in flight, and one more for every 12 taken. |
+| A commit overtakes its entries | The replica applies it when they come. |
+| The writer is silent with a tail uncommitted | A replica asks the others. If a majority has just said that it hears nothing, and none has said otherwise, it acts as *recovery coordinator* and runs steps 1 to 4. A live writer then reopens by itself. A replica that has just seen a voter's commit beyond its own, as on a full disk, leaves this to the others. A coordinator gets 5 s, and twice as long after one that ran out of time, up to 80 s. |
+| The writer's messages wait behind its client's other streams | Its signs of life come with a `Commit`, which passes rounds. With a tail, it also isn't silent for up to 10 s while its connection delivers. If it is fenced all the same, or must go back, the client drops its queued appends. |
+| A temporary stream's clients are silent | A replica that has heard none for 10 s asks the others. It deletes the stream if a majority has just said the same, and none has said otherwise. Such a stream's writer sends heartbeats between shots too. |
+| The writer is silent in mid-shot for `seal_after_s` | A coordinator seals the shot, on a majority's fresh word, after 2 s at the soonest, and only if the log hasn't grown. A live writer sends heartbeats. The time in which a node turns clients away is no silence. A writer that returns is told that it was interrupted. |
+| An opener dies, and leaves a promise on a minority | It first asked a quorum with generation 0, and bid in a new generation only once a quorum had promised the one before. So a later producer opens in that generation or above, and outbids it. A coordinator that finds such a promise writes in the owner's name. |
+| An epoch is over 1,024 steps ahead | The replica ignores it and asks its peers, so that no request can use up the epochs. |

@@ -99,3 +99,17 @@ were late for 0.3 s in each of two seconds. That began at 136.4 s, and the first
 So copies can't have started it, but the run doesn't show that they added nothing. The limit on reading ahead hasn't run on separate machines.
 
 Five real nodes on three crowded cores gave right answers through a return, before and after, but were too short of CPU to time. There they were still copying after 8 s, with either code.
+
+## The pace of comparing and copying
+
+If the link between two nodes is cut, either way, their messages go through a third that reaches both: heartbeats at once, and the rest after a second,
+since a link that is only full stalls too. A peer counts as heard while a long message of its is arriving.
+
+While a stream's batches come at their usual pace, its replicas compare their states every 8 s, or every second if one misses the producer or the consumer.
+Once the batches stop, they do so until they agree. They copy what they lack, four streams at a time from each peer. A voter passes over a peer that falls silent.
+A piece has 16 KB to 1 MB, and shrinks while answers queue for 4 ms, so copies take only the room that live rounds leave. If a stream can't catch up so, they may queue for up to 200 ms.
+A replica that has rejoined answers its writer once it is level. A replica takes a peer's cursor or release only with the rounds before it. With a full disk it frees what the peer has released, and takes no position.
+A cursor's state goes only to a replica that lacks it,
+and hasn't heard its consumer for 2 s. A replica that is copying what voters have named asks them again only every 10 s.
+On a busy connection, a message that is sent on a timer is left out while its like waits, so repeats come no faster than the link takes them.
+Copying stops when the disk has 128 MiB free, and the node then shows as `failing`. A stream at rest costs no messages, timers or writes.

@@ -105,3 +105,15 @@ The first release's three nodes were upgraded one by one under a sweep by the fi
 
 The commits before and after all of this ran `night.toml --scale 0.15` for 20 s side by side, on one loaded machine, five times. The CPU for each defect, of servers and clients together, changed by +2.8, +3.3, -0.1, +0.3 and -0.6%:
 1.1% in the mean, for checks and identities together. The journal grew by 2 to 3%. That was before trailers were repeated.
+
+## What a node does about each kind of damage
+
+| Condition | What the node does |
+|---|---|
+| A read fails at the start | Tries again for a while. A node with peers then takes up to 64 bad blocks for damage, and keeps their segments in `aside-*`. One in or after the last frame counts as a missing frame. With more, or with no peers, it exits, having changed nothing. |
+| A batch can't be read, or fails its hash | Declines to serve it, and keeps its vote and all else. It keeps trying the disk and its peers, and shows as `failing` if that lasts, or if the mended copy can't be read back either. |
+| A segment's file is removed | Writes it again from its open descriptor: before the next acknowledgement if it is the current one, else at its next periodic check. |
+| The last frame's batches are bad | Takes it for a torn write. |
+| The last frame lacks only its trailer | Keeps it, and writes it again under the same number before any other. |
+| An earlier frame is bad, but a copy of its trailer is sound | Takes the records from the trailer, and treats bad batches as above. |
+| An earlier frame is missing, or bad with both copies of its trailer | Marks every stream lost, keeps the committed entries whose hashes still hold, and copies the rest. Those beyond a hole are kept until the stream votes again, and no segment is freed meanwhile. |

@@ -79,3 +79,37 @@ The authors ran these, on a machine at a load of 80 to 170, as the fixes came.
 | The eleventh check's 1041, 1054, 1183, 1193, 1197, 1227, 2008, 2046 and 2056 | The same | 2008, above |
 | 5001 to 5060; 6001 to 6020, `--change_machines`; 4016 five times; 2008 twice | With the marks compared | None |
 | 6103, `--change_machines` | With its cure | `recover` didn't name a stream. It now names all when it finds new machines, and the seed then passed. |
+
+## Each case that the log handles
+
+| Case | What happens |
+|---|---|
+| A replica is lost | No other takes its promises, cursor or rounds. If it rejoins through voters, it drops whatever they lack or contradict. |
+| A replica won its vote on its own disk's word, and the disk then proves old | It is lost. |
+| Two whole replicas have committed different entries, as their marks show or one's more rounds in fewer entries, or the best cursor is past the best log | They wait for `seamgrid recover`. |
+| A replica's log starts after the voters' ends, and a later writer has opened theirs | No mark can be compared. The voters go on, and it waits for `seamgrid recover`. |
+| The latest cursor is behind what was released or discarded | Each replica that knows waits for `seamgrid recover`. If no copy of the released cursor is left, the stream goes on from its position, with an empty state. Rounds that a full disk had freed are copied back, or else it goes on from the first whole shot. |
+| A replica has missed a recovery, and the voters have discarded the rounds at its end | No mark can be compared, so it reports the stream as given up. Each replica saves the last recovery after which its log was seen to be the voters'. For one that an earlier release saved, that is the last in the node's own copy of the catalog. It does the same if a quorum says that its disks have gone back. |
+| The same, but the old disks have caught up since | Each node tells its peers the stamp at which it was last found old. A whole replica reports the stream if it last saw a quorum before those stamps, unless it knows the voters' last *resumption*. That is a number which grows, with the calendar and random bits, whenever a replica rejoins without enough voters. It passes from one replica to another only with the log. |
+| A replica has missed a resumption, and a copy would skip its entries or replace its tail, or a writer would | It rejoins first. It drops them if the source had committed as many before it resumed, which replicas remember for eight resumptions. So it does if enough of their other *holders*, the replicas of that time, answer to meet every majority, and none is old. Otherwise it sets them aside, logs whom it waits for, and catches up. |
+| It has set them aside in this way | It reports the stream once most of the holders have been found old or removed from the cluster, even after a restart. If that can no longer happen, it reports nothing, and the copy stays. |
+| A release may be another history's | It discards nothing until a cursor's mark or a peer's log shows whose rounds were read, unless the disk is full. |
+| A replica gives up committed entries | It first links its segments into `journal/aside-*`. |
+| `seamgrid recover` runs | Lost replicas count too, and one whose disk is stuck answers as a lost one, without saving. A history that a replica still votes for goes on, or else the one with more entries, with the furthest cursor of its own replicas: each takes a cursor only once it has that one's log. If that is past its end, the log skips to it, and ends the shot there. |
+| A writer speaks whose opening the replica never saw | The replica disowns it, and asks its peers. A majority that does so proves a loss, as after a restore. |
+| A majority no longer has what it acknowledged, or has entries that are neither the writer's nor the nodes' seal | The writer stops for good, and says so. |
+
+If the stream has also moved:
+
+| Case | What happens |
+|---|---|
+| A node has left the stream | It keeps its copy and the model, without a say, until a majority of the new ones vote and have committed as much. If their mark at that point isn't its own, it reports the stream as given up. If it has missed a resumption, it weighs its entries [as a replica does](../docs/internals/log.md#after-a-majority-has-gone-back), and offers a lost tail to the next recovery. |
+| The new replicas are lost | `seamgrid recover` has them hear such former holders too. |
+| They vote without its rounds, since a recovery ran while it was away | It reports the stream in doubt. The next recovery completes the stream from it, unless that has other rounds by then, and else sets its copy aside. |
+| A recovery left the catalog with an older placement than a journal's | That replica reports its own, and takes no later one, which would come from the wrong replicas. The next recovery puts it right, with listed replicas in the places of machines that are gone. |
+
+A node whose journal has another identity stays silent until it has read the catalog. It then moves the segments to
+`journal/aside-*`, which you may delete, and starts afresh. The first release's journal has no identity. It takes that of the catalog
+beside it, if that is of the first release too, and is otherwise set aside. If only one stream's token differs, the node takes the
+catalog's stream in its place, and links its segments into such a folder, so the other's rounds outlive them. No command reads those.
+The journal keeps the records of up to 256 streams that were *given up* in this way, and counts the rest, until `seamgrid recover` has named them.
