@@ -66,3 +66,20 @@ The second was missed in 500 seeds until stories began with a backup and then gr
   tested only against a script that refuses the dropped ones.
 - If only `control/etcd` goes back on a majority, the nodes' copies show the fork and `recover` mends it, but nothing prevents it.
 - For a second or two after a recovery, the new etcd has one voter.
+
+## What is latest in a recovery
+
+Each stream gets its latest placement from any copy, or from a journal whose move an earlier recovery missed. If that names a machine that is no member, a member
+takes its place, unless the cluster file still has it. No member is new afterwards. An old cluster file mustn't be taken for a later one. So the catalog keeps the ids of removed machines,
+and no silent member loses its place while a running node has it in its own file, or has heard it since it started.
+
+Revisions then leap by over 2³², so no id comes twice. A stream whose id lies in the leap, and that wasn't kept, never counts as deleted, so its rounds stay
+in the journals for a later recovery. Nor does one whose id another history gave out. A journal saves the [mark](../docs/internals/catalog.md#forks) of the term that created each stream,
+and a recovery keeps the last 128 earlier marks to compare it with. Where either mark has been forgotten, the id alone decides.
+
+A user's record names the certificates that it has replaced, so the latest is known in any set of copies. Release 0.2.0 names none, so a recovery also dates
+each key that it restores: another key is later if its copy's history went through that revision. Each of a user's limits has a date, and the latest holds. A node that returns adds what it alone knows.
+A machine's revocation names its node, and is taken from any copy unless that node is a member which may still use the certificate.
+It is then *deferred*: the catalog keeps it until that member runs with another certificate, or is removed.
+
+Two recoveries from the same old copies are kept apart by the clock, so they give out no id twice either. `recover` doesn't wait for a minority whose disks are full.

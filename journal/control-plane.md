@@ -159,3 +159,11 @@ without this change, churn is dear: at 50 to 60 streams opened and deleted a sec
 | A node that was away may miss a machine's removal, as it did a job's deletion. | One watch brings every kind of record, so [that fix](bug-a_returning_node_sees_a_deleted_job.md) covers it. We didn't run it. |
 | 0.1.0 on a wiped disk may join an upgraded cluster's etcd. | Not in five runs: it waits, as `failing`. But it answers clients, and in at least one run it refused an opening, naming both versions of the rules. |
 | A client with a stale host name may count a replaced machine's votes. | That machine [now ends](bug-a_replaced_machine_that_wakes_does_no_harm.md) once its successor answers. We didn't try such a client while the successor is down. |
+
+## Openings that race for a user's room
+
+A node judges a user's room for a new stream as of its own copy. The stream's record has the sizes of its windows and its model, so the plan subtracts
+the streams that have come since. A transaction that takes over 1/128 of a user's limit also writes a tombstone on which all that user's openings depend.
+So each transaction that a plan hasn't seen takes at most that share, and the plan lets only as many go first as there are shares left.
+A job's submission and a run's start write that tombstone too. A stream that 0.2.0 opened has no sizes, so a node opens no other for its user until it has read its model,
+or has searched for it six times in vain.
