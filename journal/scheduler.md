@@ -67,3 +67,48 @@ The old cure was to stop cutting time for 200 times any delay. The next was a bu
 
 - The search for late attempts walked all that were queued. Under overload that was 31% of the node's thread. It now walks only those that run, which are at most two for each unit.
 - One large window made its stream look as if it had outgrown the pool, so nodes sent each other models: 2.6 to 6.6 MB/s beside 9 MB/s of rounds. A stream must now keep half of the units busy.
+
+## The rules in full
+
+### Planning
+
+| Other streams' load, over the last 100 ms | A window is cut into |
+|---|---|
+| None | Boxes of 0.1 ms or more, on as many units as keeps the pool under 75% busy |
+| Up to 10% | Fewer and larger boxes, in proportion |
+| More | A box for each unit that it has to spare under 75% load, or else two, if each is 1 ms or more for each 10% of load |
+| Any | At least so many that none takes over 8 ms or has over 2.2 million detectors, if there are that many units |
+
+A grid takes more CPU time than one unit, and stalls whenever one of its units lacks a core. So two measurements lengthen those boxes, up to 25 ms. None is
+shorter than the wait in the queue. And they grow with the share of their time that units are *starved*: without a core, or asleep for a neighbour.
+
+The planner's grids are [chains](../docs/internals/grid.md#chain). A leg that isn't its window's last gets only what the last row demands, and no box shorter than its scout. A grid asked for with `--grid` is used for every window. If it finds too few units for ten
+seconds, or is declined or stalls for that long, its windows go to one unit. So do a background stream's whose boxes would take over 25 ms, from the moment
+that a window with a clock arrives until none has for ten seconds. And whatever was expected, every background grid, a borrower's too, leaves its window
+to one unit once work with a clock has waited 25 ms for a prompt worker.
+
+The system may wake two units on one core while others are idle, which makes a chain several times slower. So units show each
+other their cores, and one that polls moves off a shared core to a vacant one. None is pinned. A box polls for its neighbours for 2 ms before it
+sleeps, and yields its core only if one of them may be waiting for it.
+
+### Late and dead units
+
+| Event | What the pool does |
+|---|---|
+| A prompt window takes no step of the kernel for half of a box's expected time and 2 ms | Takes a core to have stalled, and starts a second attempt beside it, on as few units as will do. The first result wins. Windows of over 2.2 million detectors are exempt. |
+| An order takes no step for twice its expected time and 10 ms. Prompt steps count only for 250 ms. | It is late. The pool retries it unless it just has, and cancels a grid. If the grid was asked for, those in the queue are withdrawn too. The timeout doubles with each attempt, and is 250 ms for bulk work and for a grid that was asked for. |
+| A half-pass grows for over 1,024 ticks, as for a string through thousands of rounds | A prompt worker gives up after twice the expected CPU time and 2 ms, and the window is bulk. A bulk worker isn't late while it grows. |
+| A unit neither takes waiting orders nor gives up a cancelled one | Plans grids without it, and kills it after a minute. |
+| A unit has work, and takes no CPU time for a minute | Kills it. |
+| A unit dies | Restarts it at once, and retries its order. One that can't start is tried every second, and the node is `failing` while none can. |
+| Units are killed three times while running one window | Doubles the wait before each further attempt, from 10 ms to 41 s. The window never fails for this. From the eighth time until it is decoded or dropped, `status` shows the node as `failing`. |
+| One job crashes three units, on its own thread | Delivers what precedes it and declines the subscription, so another replica takes over. After two crashes in a row, `status` shows the node as `failing` until it next decodes a job, or for a minute. |
+| The node dies | Its units are killed with it. |
+
+### Borrowing
+
+The borrower names the model, sends it only if the lender hasn't got it ready, and then sends each window's encoded bytes. A lender schedules a whole window as its own, in its user's share
+there. So one stream gets [nearly as much](../docs/performance.md#several-machines-and-faults) of its node and its four lenders as a user with many. It declines a grid's boxes while its own load is over 50%, or while
+another pool's grid has boxes both there and elsewhere, so no two grids wait for each other. It is then left alone for a while. A model that it fails on is sent again after a minute. An order that is late there, or whose connection is lost, is retried at home. One that leaves a clocked window unanswered for twice its time and 25 ms gets no more for 3 s. A lender that is told to cancel gets nothing more until it speaks, and one
+whose borrower is silent for a second and twice a box's time takes its units back. Pools of different
+versions don't lend to each other. Windows over 512 KiB and models over 32 MiB stay at home.
