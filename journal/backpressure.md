@@ -109,3 +109,15 @@ Credits in bytes would be exact for a stream's own bound, but a shared bound has
 
 It had one cost. A lone point's writer was no longer refused, only slow, so it queued its full 32 MiB, and its median lag rose from 60 ms to 1,155. A refusal now lasts while
 far more waits than the allowance, which gave 48 and 67 ms, against 73 and 86 before these changes.
+
+## The exceptions to the bounds
+
+- A user's or a node's bound starts to refuse when three quarters full, but only those who hold more than an equal part of the
+  last quarter. So a hog or a dead consumer is refused, and the others aren't. A bound on undecoded work then holds them to
+  that part until it is under an eighth full.
+- Opening reserves room for two windows, or is refused. A stream that holds less meets no bound but its own `unread_bytes`,
+  unless those windows outgrow their room while its user or node holds twice the bound. It may pass its own to finish the only window
+  that it holds, and by 4 MiB while its cursor is inside its oldest batch. If windows that aren't complete alone take twice
+  that bound, no reading can help, so the producer's calls throw, `close` too. It keeps the rounds that it has taken, and saves them once the limit is raised.
+  Until then, `seal` drops what wasn't saved. `flush`, `seal` and `close` first ask the replicas again, so they may follow `user limit` at once.
+- A replica that is behind takes the producer's word for what a majority has accepted, for up to 32 MiB a user, but never past `unread_bytes`.
