@@ -106,7 +106,7 @@ def test_a_job_gives_a_sweeps_estimate_though_its_lead_is_killed(cluster: Cluste
         (point,) = report["points"]
         return point["per_round"], point["per_round_high"], point["splitting"]["runs"]
 
-    entry = {**QUIET, **SPLIT, "max_relative_error": 0.012}
+    entry = {**QUIET, **SPLIT, "max_relative_error": 0.004}
     job = Job(cluster, Sweep(tmp_path / "job", entry, seed=4))
     wait_until(lambda: estimate(job.show())[2] > 0)
     lead = next(node["id"] for node in cluster.status()["nodes"] if leads(cluster, node["id"]))
@@ -116,7 +116,7 @@ def test_a_job_gives_a_sweeps_estimate_though_its_lead_is_killed(cluster: Cluste
     assert finished == estimate(sweep.run(None, "--plots=false"))
     assert job.sweep.stats() == []
 
-    further = Sweep(tmp_path / "sweep", {**entry, "max_relative_error": 0.0115}, seed=4)
+    further = Sweep(tmp_path / "sweep", {**entry, "max_relative_error": 0.0038}, seed=4)
     cluster.run("job", "extend", job.id, further.workload)
     assert finished != estimate(job.finish()) == estimate(further.run(None, "--plots=false"))
 
