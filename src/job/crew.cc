@@ -176,11 +176,10 @@ Crew::Census Crew::take_census(Time now) const {
 
 void Crew::judge(const Lateness& usual, const Census& census, const Sample& sample, Time now) {
   // Three of five may stall at once. A commit then waits for the quickest of them, and their own streams for
-  // each.
-  const bool is_among_most = census.spare >= 1 && census.busy < Policy::kFull * census.fit &&
-                             census.stalling >= census.spare && lateness_.machine > Policy::kCalm.plus &&
-                             lateness_.worst() > Policy::kKeepingUp &&
-                             passes(lateness_, Policy::kLate, *usual_lateness(now, Rank::kBetter));
+  // each. Only its own stalls tell, since full machines' streams are late too.
+  const bool is_among_most =
+      census.spare >= 2 && census.busy < Policy::kFull * census.fit && census.stalling >= census.spare &&
+      lateness_.machine > Policy::kFarBehind.at(usual_lateness(now, Rank::kBetter)->machine);
   const bool is_late = is_among_most || passes(lateness_, Policy::kLate, usual);
   const bool is_far_behind = is_among_most || passes(lateness_, Policy::kFarBehind, usual);
   is_only_full_ = (is_only_full_ || !is_late) && lateness_.machine < Policy::kLate.at(usual.machine) &&
@@ -248,7 +247,7 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const double worse = std::max(Policy::kLate.at(record_), would_relapse ? Policy::kKeepingUp : 0);
   // One more than can be spared stays out only while it is seen to stall.
   const bool is_extra =
-      census.spare >= 1 ? census.shunned_before > census.spare ||
+      census.spare >= 2 ? census.shunned_before > census.spare ||
                               (census.shunned >= census.spare && lateness_.machine < Policy::kCalm.plus / 2)
                         : census.shunned_before >= census.spare;
   const bool is_needed = usual.streams > worse || is_extra;

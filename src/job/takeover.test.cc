@@ -247,6 +247,18 @@ TEST_F(BusyMachines, ShunOneThatStuttersAllTheSame) {
   }
 }
 
+TEST_F(FiveMachines, ShunNoThirdThatOnlyStallsALittle) {
+  machines[0].stopped_in_100_ms = machines[1].stopped_in_100_ms = 40ms;
+  run_for(3s);
+  machines[2].stopped_in_100_ms = 30ms;
+  for (const NodeId id : {2, 3, 4}) machines[id].delay = id == 2 ? 26ms : 22500us;
+  for (int turn = 0; turn < 20; ++turn) {
+    for (const NodeId id : {3, 4}) machines[id].stopped_in_100_ms = turn % 4 == 0 ? 30ms : 0ms;
+    run_for(400ms);
+    EXPECT_EQ(count(Health::kShunned), 2);
+  }
+}
+
 TEST_F(FiveMachines, ShunBothOfTwoThatAreLate) {
   machines[1].delay = machines[2].delay = 40ms;
   run_for(1s);
