@@ -93,6 +93,8 @@ void Crew::measure(const Sample& sample, Time now) {
     const double delay_ms =
         1e3 * to_seconds(std::clamp(sample.gap - Policy::kTick, Duration(), Policy::kTick));
     jitter_ms_ = std::lerp(jitter_ms_, delay_ms, to_seconds(sample.gap) / to_seconds(measured_for_));
+    add(recent_jitter_ms_, delay_ms);
+    if (recent_jitter_ms_ > Policy::kCrowded.at(least_jitter_ms(now))) crowded_at_ = now;
   }
   record_ = std::max(lateness_.worst(),
                      record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
@@ -157,6 +159,7 @@ Crew::Census Crew::take_census(Time now) const {
     const Vitals* const vitals = present_mate(node, now);
     if (vitals == nullptr) continue;
     ++census.spare;
+    census.working += vitals->health != Health::kShunned ? 1 : 0;
     census.busy += vitals->busy;
     census.stalling += vitals->lateness.machine > Policy::kCalm.plus ? 1 : 0;
     const int before = node < self_ ? 1 : 0;
@@ -201,7 +204,9 @@ void Crew::judge(const Lateness& usual, const Census& census, const Sample& samp
   const bool has_place = now >= late_since_ + 2 * Policy::kBeat && census.fit >= Policy::kFewest &&
                          2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
-  const bool is_worth_it = has_room && (is_far_behind || census.busy < Policy::kBusy * census.fit);
+  const bool is_worth_it =
+      has_room &&
+      (is_far_behind || census.busy < (is_crowded(now) ? Policy::kStrained : Policy::kBusy) * census.fit);
   if (health_ == Health::kLate && has_place && is_worth_it) {
     health_ = Health::kShunned;
     probation_ = next_probation(probation_, probation_ + (now - freed_at_));
@@ -242,8 +247,8 @@ bool Crew::others_have_room(const Lateness& usual, const Census& census, Time no
 
 bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const {
   // Without streams, only its wake-ups show that its host is still busy.
-  const bool would_relapse =
-      probation_ > Policy::kProbation.first && jitter_ms_ > Policy::kUnsteady.at(least_jitter_ms(now));
+  const bool would_relapse = is_crowded(now) || (probation_ > Policy::kProbation.first &&
+                                                 jitter_ms_ > Policy::kUnsteady.at(least_jitter_ms(now)));
   const double worse = std::max(Policy::kLate.at(record_), would_relapse ? Policy::kKeepingUp : 0);
   // One more than can be spared stays out only while it is seen to stall.
   const bool is_extra =
@@ -253,10 +258,10 @@ bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const
   const bool is_needed = usual.streams > worse || is_extra;
   const bool gives_way =
       census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
-  const bool is_missed = census.busy > Policy::kStrained * census.fit;
-  const Duration to_serve = is_missed ? (was_far_behind_ ? probation_ / Policy::kShortenedBy : Duration())
-                            : would_relapse ? Policy::kProbation.longest
-                                            : probation_;
+  const bool is_missed = census.busy > Policy::kStrained * census.working;
+  Duration to_serve = would_relapse ? Policy::kProbation.longest : probation_;
+  if (is_missed) to_serve = was_far_behind_ ? probation_ / Policy::kShortenedBy : Duration();
+  if (is_crowded(now)) to_serve = Policy::kProbation.longest;
   const bool has_served =
       now >= std::max(late_until_, majority_since_) + to_serve && !passes(lateness_, Policy::kCalm, usual);
   return is_needed || gives_way || has_served;
@@ -294,8 +299,10 @@ std::string Crew::describe(Time now) const {
   constexpr std::array kNames{"fit", "yet to prove fit", "late", "late, and shunned"};
   const Lateness usual = usual_lateness(now).value_or(Lateness{});
   return fmt::format(
-      "{}. Its own lateness is {:.2f} and its streams' {:.2f}, where {:.2f} and {:.2f} are usual",
-      kNames.at(size_t(health_)), lateness_.machine, lateness_.streams, usual.machine, usual.streams);
+      "{}. Its own lateness is {:.2f} and its streams' {:.2f}, where {:.2f} and {:.2f} are usual. Its "
+      "wake-ups take {:.2f} ms, and its units are {:.0f}% busy",
+      kNames.at(size_t(health_)), lateness_.machine, lateness_.streams, usual.machine, usual.streams,
+      jitter_ms_, 100 * busy_);
 }
 
 Vitals Crew::vitals_for(NodeId peer, Time now) const {

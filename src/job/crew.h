@@ -109,6 +109,7 @@ class Crew {
     int spare = 0;    ///< With this machine, beyond a majority.
     double busy = 0;  ///< The sum, with this machine too.
     int fit = 0;
+    int working = 0;  ///< Not shunned.
     int stalling = 0;
     int shunned = 0;
     int shunned_before = 0;  ///< With lower ids, like the next.
@@ -119,6 +120,7 @@ class Crew {
   void compare_speeds(const Sample& sample, Time now);
   Census take_census(Time now) const;
   void judge(const Lateness& usual, const Census& census, const Sample& sample, Time now);
+  bool is_crowded(Time now) const { return now < crowded_at_ + TakeoverPolicy::kLatenessMemory; }
   bool all_are_needed(Time now) const { return now < all_needed_at_ + all_needed_for_; }
   /// Whether the others could take all of this machine's streams.
   bool others_have_room(const Lateness& usual, const Census& census, Time now);
@@ -139,6 +141,8 @@ class Crew {
   bool was_far_behind_ = false;  ///< Since it was shunned, which it still is.
   double vigour_ = 1;            ///< The part of the work that its speed suggests that it asks for.
   double jitter_ms_ = 0;
+  double recent_jitter_ms_ = 0;  ///< With the memory of `lateness_`.
+  Time crowded_at_ = Time::min();
   Duration measured_for_{};
   double record_ = 0;    ///< Invariant: at least `lateness_.worst()`.
   Time majority_since_;  ///< Invariant: if it is fit, at least `kProving` ago.

@@ -107,6 +107,8 @@ struct TakeoverPolicy {
   static constexpr Duration kJitterMemory = Ms(10'000);
   static constexpr Bound kSteady{1.5, 0.1};
   static constexpr Bound kUnsteady{2, 0.2};
+  /// A late machine beyond this would be late with any share. It gets no trial, even if it is missed.
+  static constexpr Bound kCrowded{2, 0.4};
   /// A stream whose windows are this many times the mean is *fragile*. They take so long that a short stall
   /// makes them late, and are so few that three late ones are 1%. It is kept on steady machines.
   static constexpr uint64_t kFragileFrom = 2;
@@ -161,7 +163,8 @@ struct TakeoverPolicy {
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
   static_assert(kLatenessMemory < kProbation.first && kKeepingUp < kOverloaded);
-  static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus);
+  static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus &&
+                kUnsteady.plus < kCrowded.plus);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };
