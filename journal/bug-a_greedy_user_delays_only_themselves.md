@@ -39,6 +39,9 @@ Sharing a cluster raised her median only on a disk, which pointed to the shared 
 So the colleague costs her 2 to 5 ms, and neither change to the allowance takes that away, nor does doing without the disk. He costs her nearly as much from a cluster that shares
 only the machine. That is already over a quarter of her usual 9.5 ms, so no rule within a cluster can be expected to pass the script.
 
+With threads ranked and early corrections, two runs on 32 quiet cores took her p99 from 8.3 to 11.8 ms, and from 8.5 to 10.6. So the script failed once and just passed once. Her median didn't rise.
+All of the rise was in her acknowledgements, whose p99 went from 2.2 to 5.6 and from 2.4 to 4.5 ms. That points at the shared loop and journal, and not at the units.
+
 **Fix:** None. Without the allowance, the busiest honest user pays alone for each pause of the machine, which [was measured](scheduler.md#shares) at 225 ms in place of 37.
 No scheduling removes the rest: while the greedy user gets any share of a disk or a link, another's round can arrive just behind theirs.
 Queueing appends by user too wasn't tried: it would change the path that saves every round.

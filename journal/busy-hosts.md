@@ -87,7 +87,9 @@ In the next run, on worse hosts, they were no longer the worst streams. It didn'
 That run and the next moved their heaviest streams 15 times each. **Wrong guess:** that evening out by speed oscillates. The logs show a machine that lost 36% of its time, with a lateness of 0.00 whenever it had no streams.
 It was shunned seven times in one run. Worst was when it gave its place to one that had reached 0.07: it got all of that one's streams at once, and lag rose to 2.7 s.
 One that has relapsed now stays out while its ticks are delayed, unless others reach 0.25. In the simulator, `crowded_host` imitates such a machine: random stops of up to 10 ms, and some of 20 to 80 ms while it has streams.
-With two of five losing 30 and 45%, 35 hand-overs and 0.24% of late corrections followed in the 15 s after they were first emptied, and none of either in the next 20 s.
+Two of five lost 30 and 45%. The test passed on its one seed, but once [busy machines wanted shunned ones back](#when-cpu-time-is-short), the two took turns on 12 of 17.
+Now a machine whose wake-ups are delayed twice as long as the best one's, plus 0.4 ms, gets no trial at all. On nine seeds of nine, nothing moved or was late in the last 20 s, and eight that were looked at needed 13 or 14 hand-overs in all.
+**Failed:** judging that by the mean over 10 s, which would keep a slowed machine out for 25 s after its recovery. The bound is fitted to the simulator, and no real host's figure is known. The generator's log now gives it.
 
 ## When CPU time is short
 
@@ -106,6 +108,11 @@ There it now lowers its share by degrees, and only one that is far behind is shu
 
 **Wrong guess:** that all or nothing is about right, since a machine is shunned when its streams have suffered about what a move costs. That left out what the others pay.
 
+In the next run, on other hosts, 1,252 streams missed in place of 1,932. With the rack lost 0.9% of the rounds were late, from 2.4, and 108 streams were shed, from 546. Two cases were left:
+
+- Beside machines that stalled, healthy ones that were merely full were shunned in turn, which left two. A third now goes only for its own stalls, and never a second of four. That hasn't been timed on such hosts.
+- A cell in which every majority needs a stalling machine is late as a whole. It sheds streams only for its load, and not for its lateness.
+
 ## Grey failures on one host
 
 Five nodes with TLS and journals in memory shared four cores of a host with a load of 130. The job was 45 streams of the night, up to distance 33, at a scale of 0.15, so far below 80% of what they hold. Each row is one run of 18 s, with 11 s of the fault.
@@ -123,6 +130,20 @@ Five nodes with TLS and journals in memory shared four cores of a host with a lo
 | Stopped for 7 ms of 10, and another's syncs take 200 ms, or it is killed | 0, 0 | 143 | 4 and 1 s; 3 s |
 
 No other machine was named. The worst stream of a row that failed had 2 to 5% late. Those weren't traced, and the host may be to blame. But the flapping row's lateness came every 3 s, as the link healed, so that is ours.
+
+**A second try gave no verdict.** Five such clusters ran side by side on one virtual machine of 32 threads, with a thread for each node, and every fifth stream of the night, up to distance 51.
+Four healthy nodes didn't hold at a scale of 0.35, and at 0.28 even the calm row had 68 of 80 streams over. Separate clusters stalled for half a second together, so they had some cause in common, which wasn't found. No row held.
+The table needs one cluster at a time, and runs in which a single long window is under 1%. What these single runs do show:
+
+| Fault | Streams delivered again after, ms | `longest_delivery_gap_ms` | `status` names it after |
+|---|---|---|---|
+| Killed; paused | 126; 375 | 197; 391 | |
+| Cut for 1.5 s of every 3; stalls of 300 ms | 324; 324 | 364; 438 | 5 s; 1 s, and once a healthy one too |
+| Killed, beside one that is stopped for 7 ms of 10 | 465 | 465 | 1 s |
+| Syncs of 20 or 200 ms | | | 2 and 1 s |
+| Stopped for 4, 7 or 9 ms of 10; a link of 10 Mbit/s | Up to 395 | In the common stall, up to 1,003 | Within 2 s |
+
+Fifteen nodes in five racks held through the loss of nodes 4 to 6, and of 5 to 7, with 31 streams up to distance 27. The flapping link held once with those streams on four shared cores. Its lateness at higher loads wasn't traced.
 
 ## The cost of beats
 

@@ -61,6 +61,10 @@ so they say nothing about lag. Every run delivered all its rounds, with none wro
 
 A later run with `--slow` also stopped a machine of another rack for 40 ms of every 100. It held by `bench/holds.py`, its streams were spread after 21.9 s, and a new job started after 7.4.
 
+With [the present takeover](hand-over.md) and a thread for each node, a rack was paused for 12 s and restarted, while a machine of another was slowed by 40%. The job had 82 of the night's streams, up to distance 27.
+It held for two racks at a scale of 0.3. For a third, at 0.4, three streams had up to 1.3% of 26 s late. The longest gaps were 375 to 448 ms.
+In three more runs of `lost_machines.py`, one with two racks lost, no stream stopped, all were spread after 21.4 to 22.2 s, and a new job started after 8.1 to 8.8 s.
+
 In the simulator, making good a lost rack adds at most 22 ms of lag to 18 streams and 26 ms to 180, and being given racks 3 ms.
 
 **Wrong guess:** that placement was all that a new job needed. Beside a paused rack its first shots showed after 31 s. Its files were sent to consecutive ids, with 10 s for each round that met a silent one,
@@ -73,6 +77,6 @@ Stories have racks, are given others amid faults, and lose one or two for good. 
 
 ## Left open
 
-- A machine that returns after it was replaced gets only new streams, and those that need its rack.
+- A machine that returns after it was replaced gets only new streams, those that need its rack, and the larger ones of a busy cell.
 - A stream whose cell and stand-ins have no lively machine in a free rack stays crowded until they do.
 - Without `replicas` every node has every stream, so racks spread only the voters.
