@@ -995,7 +995,7 @@ Nothing counted whether relays, link rests, windows in parts, hedges, lenders or
 By a model that had written neither the two tests nor the client's code that it read.
 
 **`tests/upgrade.py` (a1e1ecd) is at least as strict as what it replaced.** Before each node's turn it required a version below 4. At the same moments it now requires that, and the version that the cluster started with.
-Both releases that can be upgraded live have version 2, so for them it equals 843e18f's `== 2`. This was read, and not run.
+Both releases that can be upgraded live have version 2, so for them it equals 843e18f's `== 2`. It passed once from 843e18f.
 
 **`ShortOfRoom.*` can't have their first limits back, because the rule misses them.** Those were 25 takeovers and 25% of the work late. They are fair: a perfect split has 12% late in the first case, and none in the second.
 While nothing bounded it, the second case's late share grew from 50 to 64% unseen. All three tests now bound lateness and takeovers, the first two just above the first row below. That stops further loss, and is no cure.

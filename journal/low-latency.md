@@ -1,6 +1,6 @@
 # A device that waits for its corrections
 
-**Both aims are missed.** With `low_latency`, the median lag is 0.57 of 843e18f's, where the aim was 0.3. `hardware-clock.toml` has a p99 of 19 to 38 ms, where the aim was 10.
+**Both aims are missed.** With `low_latency`, the median lag is 0.57 of 843e18f's, where the aim was 0.3. `hardware-clock.toml` has a p99 of 11 to 12 ms, where the aim was 10.
 
 ## The problem
 
@@ -59,3 +59,23 @@ At the full rate on the 32 cores, in runs of 8 s:
 | Now | 5.6 / 19, 5.3 / 20, 5.0 / 38 | 34, 33, 68 | 23, 20, 17 |
 
 The start is still the worst part, and sets the p99 of so short a run. Acknowledgements alone have a p99 of 8 ms, with 250 MB/s going to one disk.
+
+## Where the rest goes
+
+A later build on the 32 cores, in runs of 3 s. Medians in ms.
+
+| | Made | Acknowledged | Corrected |
+|---|---|---|---|
+| The floor: with no disk; with a sync | | 0.13 to 0.16; 0.46 to 0.54 | |
+| 843e18f | 0.21 | 1.01, 1.01, 1.02 | 2.58, 2.59, 2.59 |
+| `low_latency` | 0.10 | 1.25, 1.16, 1.26 | 1.48, 1.41, 1.53 |
+| With zeros written ahead in new segments | 0.10 | 1.10, 1.18, 1.25 | 1.34, 1.42, 1.54 |
+| That on tmpfs, one run | 0.09 | 0.52 | 1.16 |
+
+Two paths are each too long, so shortening one gains little. Saving takes 0.1 ms to make the batch, 0.4 in threads and sockets, and 0.7 for the disk, which includes the wait for the frame before.
+Decoding takes 1.16 with no disk at all, and its busiest unit runs for 0.71 of the time. The pool doesn't know of the option, and lets a small job wait up to 0.3 ms for a busy unit.
+
+**A wrong guess:** fresh blocks. On a busy disk they tripled a bare sync, but on the quiet one they added 0.1 to 0.3 ms, and `experiments/zeros-ahead.patch` showed no clear gain.
+
+`hardware-clock.toml` had a worst lag of 25 to 33 ms in its first 0.2 s, and mostly 6 to 11 in each later tenth. No loop, worker or disk logged a stall then, so cold units are the guess.
+24c7aeed has 4.8 / 11.7 and 4.5 / 12.2 ms in runs of 8 s, and 4.7 / 11.0 in one of 20. Making takes 0.5 / 2.0 of that, and the acknowledgement comes at 2.4 / 4.9.
