@@ -156,3 +156,19 @@ Question: the same, and do the moves end?
 ## Without BBR, and with legs
 
 Question: links now use Reno, and long windows are decoded as their rounds come. Are the spells with three machines gone, and does the target hold in three runs of three?
+
+And do five machines hold two or three times the night, with no fault?
+
+613dd06a, three runs of 300 s in a row on one set of Zen 4 machines, each with an empty cluster and a fresh seed. **All three hold,** the second only without the seconds that the probes excuse.
+Nothing was wrong, missing or refused. Servers took 10 cores, and generators 2.8.
+
+| Lag p50 / p99, ms | Acknowledgement | Streams over 50 ms | Seconds without a majority | Streams over, without those | The worst one's late share | Moves | Longest gap |
+|---|---|---|---|---|---|---|---|
+| 7.6 / 17 | 5.9 / 13 | 0 | 0 | 0 | 0.05% | 207 | 488 ms |
+| 8.3 / 108 | 6.3 / 95 | 399 | 11 | 0 | 0.60% | 173 | 515 ms |
+| 7.8 / 19 | 6.0 / 15 | 0 | 0 | 0 | 0.93% | 211 | 532 ms |
+
+- The periodic spells are gone: in the first and third runs, under 0.005% of the rounds were late with three machines. [BBR](stalls.md) is the likely cause, but much else changed too, and so did the hosts.
+- The second run's misses are one spell of 8 s with three machines left, in which the bare probes found no majority either.
+- The third came close. As the two machines returned, a host took half of a survivor, and 157 streams were late.
+- With no fault, in one run of 45 s each, twice the night had a lag of 12 / 29 ms, and 6 streams missed. Three times the night fell behind, with refusals.

@@ -83,3 +83,7 @@ d4116739, on one new set of Zen 5 machines, with the same faults. Each load ran 
 - All 18 fit machines now carry load while the rack is lost. One cell with a dead and a slow machine had only 0.3% of its rounds late.
 - The misses are where hosts add faults of their own. In calm they took 14 to 25% of three machines of one cell, which had 16% of its rounds late. The other cell with a dead and a slow machine needed a third that lost 7 to 23%.
 - The run before had 70% more packets than the first, from a quicker turn in two client loops. One loop and fuller packets took most of that back.
+
+## With a third machine shunned only for its own stalls
+
+Question: that rule, and the one that gives no trial to a machine with delayed wake-ups, have only been simulated. Do they help on 25 machines, and does half of the load hold?
