@@ -112,6 +112,7 @@ TEST_F(CoreTest, ManyQuietConsumersTakeTurnsToReport) {
   std::map<StreamId, int> reports;
   for (const auto& [time, node, message] : cluster.received) {
     if (const auto* reading = std::get_if<wire::Reading>(&message)) {
+      EXPECT_GE(reading->streams.size(), 20);
       EXPECT_LE(reading->streams.size(), 40);
       for (const wire::Reading::Stream& each : reading->streams) reports[each.id]++;
     }
