@@ -89,6 +89,11 @@ We expected a third off the search from the pruning. A site is probably swept ag
 
 A unit builds the tables at its first window of each shape: that window took 18 ms at d=15 and 41 at d=25. It may leave off between rounds, so that others' windows needn't wait for all of it.
 
+## Beside other streams
+
+`bench/beside_the_night.py --units 5 --cases beside` ran three times on 32 cores of an EPYC. **The job of `ensemble` streams didn't hold:** its lag had a median of 5.6 ms and a p99 of 25 to 33, but its worst stream's p99 was 180, 112 and 67 ms.
+The night's worst was 74, 21 and 24 ms, so it held twice. The causes weren't isolated; each unit's first tables and long windows on one unit are the suspects. The counts were the same each time, and on another processor through a kill.
+
 ## Checks
 
 Three decoders agree edge for edge: the fast path on three instruction sets, the reference, and `tests/ensemble_rule.py`, which follows the page and has its own compiler. The fast path tells tried cycles by a 64-bit hash,
