@@ -1022,6 +1022,40 @@ None of 20 such variants met the first limits, and none was tried on real machin
 | The two ends are on different threads | They share a seat. Otherwise they would have different connections, and the node would send nothing early. |
 | Two workers take or count one batch | A batch and its place in the order are taken under one lock. The checker calls any batch out of turn wrong. |
 
+## The check at a731167
+
+By a model that wrote none of the changes since 60c96eb. **It found no loss and no wrong answer.** It had four shared cores at a load of about 200, so it judges no latency.
+
+`scripts/faults run --all_threads --scale 0.05 --part K 12`, with seed 84200 + K, ran each of the 93 faults once: **no violation**, in 4.3 million rounds sent, 6.0 million read and 17 jobs.
+Parts 7, 9 and 10 ran on f5b1b1c, and 11 and 12 on ba5d961. Those differ from a731167's program only in the rule for shunning.
+Twelve earlier starts, with other seeds, ended before any fault, because a copy of the program lacked `SEAMGRID_PYTHON`.
+
+Throwaway scripts then combined ordinary things on real nodes.
+
+| Tried | Compared with | Result |
+|---|---|---|
+| Legs, at d=21 and 27. A majority and the producer died 13 times, and other rounds or a seal replaced the uncommitted ones. A build that logs legs showed some in 10 of those outages. Six units were killed. | Whole windows in process, but for the last before a seal; and a second reading of all | 1.75 million equal edges |
+| A job with 176 legs, through three kills and seven moves | The same job, undisturbed | Equal counts, though the point with long windows had no errors to count. Its own checks found nothing wrong. |
+| 234 devices, soft or hard, endless or not, with 1,484 reopenings, 316 seals and 46 nodes killed | Stim's events, and `Decoder`'s edges and predictions | 1,093 equal shots |
+| 231 programs that kept changing their noise, with 1,014 reopenings and 45 nodes killed | Stim's events, and an undisturbed run | 635 whole and 289 sealed shots, all equal |
+| Two jobs shared their models. One node's were truncated, and two nodes each lost one of the names. Then a job was deleted, and all nodes killed. | A sweep | The models were mended, and the counts equal |
+| Four kills while segments were partly freed, on a disk that loses what isn't synced | `decode_batch` | All 28,290 acknowledged rounds, and equal predictions |
+| Two cells of three, each of which lost a node, at two loads. Only the higher made them shed, twice by the logs. | The same job, undisturbed | Equal counts. So had 40 new seeds of `GreyStories.SoDoThoseOfBusyCells`, where 55 streams changed cells. |
+| Splitting, on 12 random ladders with uneven noise, bursts and rare links | Exact rates, from 3 × 10⁻⁷ to 10⁻¹⁵ | All 12 intervals cover them |
+
+| Test | Verdict |
+|---|---|
+| Both of 9f78ba9 | They fail without its changes. The one on a changed model fails by its count of refuted legs, and not by wrong edges. |
+| `ManyQuietConsumersTakeTurnsToReport` (0d478bf) | **It was weaker:** a message for each stream passed. Since ba5d961 that fails. |
+| `AsioLoop.DefersToTheEndOfTheTurn`, `AnInterludeWritesButTakesOnNothing` | The same expectations, of a promise that now holds only within a stretch. The first fails if every task ends one. Neither uses the default of 2 ms. |
+| `TwoCells`, `VirtualMachines`, `GreyStories` | As strict or stricter. **But the rule misses `TwoCells`' limit on five of seeds 501 to 508, where 60c96eb missed it on one.** It sheds a stream too few, even in the former 16 s, and at most 0.12% of later rounds are late either way. The new `FiveRacks` misses on two. |
+| `ShortOfRoom` | Stricter than at 60c96eb, though still looser than at first: 30% late in one case, and 90 takeovers in the other |
+| The node's `Shedding` | Deleted with its code. `FiveCells` has no case for equally busy machines above the threshold, or for which copy is given away. |
+| The kernel's, the grid's, splitting's, `ThreadRank`, the model's message and `ensemble_rule.py` | As strict, by reading |
+
+Not checked: real power loss, separate machines, racks outside the simulator, upgrades, restores, sanitizers, and accuracy against PyMatching. Nothing showed whether a unit died within a leg, or a journal frame passed 2 MiB.
+Devices were fenced, not killed. The client's shared appends and alarms were read, and ran in all of the above. Soft input and programs never run in legs.
+
 ## What the first ten found
 
 | Finding | State |
