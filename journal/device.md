@@ -45,6 +45,8 @@ Detection events don't say what the last round's measurements were, nor an obser
 In C++ the answer's median wait was 14 and 40 µs for one patch, and 44 and 74 for two, with a p99 of 29, 69, 76 and 152. It is the decoding of the last window, so it follows the core.
 An earlier run, on one thread in process, gave 0.57, 0.56, 1.27 and 1.39 µs a round in C++, with median waits of 14, 32, 40 and 105 µs. Python took 0.79, 0.62, 1.42 and 1.36.
 
+One run of cd1867cc on 32 quiet cores of an EPYC is in [the manual](../docs/device.md#speed).
+
 ## A wrong guess
 
 An endless shot first held a round back until enough measurements followed its *end*. But a round of the tail is longer than one of the loop, so its end isn't known until the shot's is.

@@ -87,3 +87,21 @@ d4116739, on one new set of Zen 5 machines, with the same faults. Each load ran 
 ## With a third machine shunned only for its own stalls
 
 Question: that rule, and the one that gives no trial to a machine with delayed wake-ups, have only been simulated. Do they help on 25 machines, and does half of the load hold?
+
+f5b1b1ca, on another set of Zen 5 machines, with the same faults, once each. **Half holds, and the whole part doesn't.** Nothing was wrong, missing or refused.
+These hosts were a little calmer than the last, so the gain isn't all the rules'.
+
+| Load | Seed | Lag p50 / p99, ms | Streams over 50 ms | Late rounds: calm, two slow, the loss's first 10 s, its rest, the return's first 20 s | ns a defect | Moves | Longest gap |
+|---|---|---|---|---|---|---|---|
+| The whole part | 7006 | 15 / 39 | 69 of 3,120 | 0.16, 0.11, 0.5, 0.45, 1.0% | 64 + 23 | 788 | 1.4 s |
+| Half | 7007 | 8.5 / 21 | 0 of 1,570 | 0.00, 0.01, 0.45, 0.05, 0.00% | 78 + 28 | 406 | 1.0 s |
+
+## What holds it
+
+- Two thirds of the streams that missed have d = 39 or more. The slowest has a hundred corrections in a run, so it needs a late share of about 0.1%, and not 1%.
+- That share needs machines with over two idle cores. With a rack lost they have two. So about a fifth less CPU should do it, and the night still takes a tenth more than in 843e18f.
+- A cell sheds streams for load, and not for lateness. So one that needs a machine with a noisy host for every majority keeps its streams, and that machine keeps generating.
+- The longest gap is over 1 s in every run, against 0.5 s on five machines. That isn't traced.
+- Seconds were excused only if no probe of any cell had a majority, and there were none. Judging each cell by its own probes could only excuse more.
+
+80 machines weren't tried, since 25 don't hold.

@@ -137,6 +137,9 @@ The first 90 minutes of a two-hour run of 60c96eb, on three nodes with TLS and 1
 | An etcd's | 17 | 19 | 22 | 23 | 23 | 23 |
 | All on the disk | 1,894 | 1,895 | 1,895 | 1,895 | 1,896 | 1,896 |
 
+The whole run delivered 182M rounds through 36 faults, with nothing wrong, missing or refused. From its second 20 minutes to its last, CPU rose 7%, memory 1% and disk 4%, and the median of each second's worst lag fell from 17 to 14 ms.
+**Its p99 lag was 33 s, and its worst 103 s.** In its first ten minutes, generators took streams from each other some 2,000 times, and often found no majority. Other work then shared its four cores, which is the likely cause. So it shows that nothing grows, and says nothing of lag.
+
 Twelve simulated hours, with a fault each minute, took 8 minutes. The largest journal was the same in both halves. In one simulated hour the heap gained 12 MB, of which 11 were the checker's history.
 `far_rounds.test.cc` draws, decodes and checks rounds around 2^31, 2^32, shot 2^32 and 10^13.
 
