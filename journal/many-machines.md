@@ -6,6 +6,17 @@ That leaves what only separate machines can show: whether the load spreads evenl
 The machines are virtual, with 8 cores each, on shared hosts. They use TLS and `replicas = 5`, with ids that run along the racks. Their network goes through a tunnel that takes their own cores.
 [Five machines](five-machines.md) has the first target's runs.
 
+## Before
+
+`night.toml` as a job, with its `count` multiplied, on virtual Zen 5 machines of 8 cores with TLS and `replicas = 5`. One machine is killed halfway. Single runs.
+None holds strictly: a few machines lose up to 40% of their time to their hosts, and these runs are from before streams left a slow machine.
+
+| Machines | Rounds/s | Streams | Run | Median lag | p99 lag | Streams within 50 ms | Rounds refused at least once |
+|---|---|---|---|---|---|---|---|
+| 25 | 11M | 2,000 | 60 s | 19 ms | 0.3 s | 38% | 0 |
+| 100 | 20M | 4,000 | 40 s | 11 ms | 3.2 s | 92% | 0.2% |
+| 100 | 50M | 10,000 | 120 s | 29 ms | 8.5 s | 0.2% | 0.6%, and as many were still behind when it was cancelled |
+
 ## The first try
 
 Question: do 25 machines in five racks keep up with their part at 60c96eb, calm and then with two slow machines and a lost rack? If not, which thread or machine is full?
