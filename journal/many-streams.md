@@ -88,7 +88,7 @@ The same follows any backlog, on all of a stream's replicas at once, and a job's
 `SlowRemover` does the last, at half that pace. More spare files would only move the threshold, and keep the room for good.
 
 With that and all else up to f5b1b1ca, five local nodes held the 10,000 streams in three runs of 20 s, with fresh seeds and staggered clocks. No round was over 32 ms late, and clocks ran 5 s after `submit`. Nodes' longest turns were 13 to 24 ms.
-**The five nodes haven't run again with it, so that cause is inferred.** One overloaded node at 0.004 of the rates did free three segments so, but from 1 s after its stop on.
+Much else changed too, so that cause is inferred. One overloaded node at 0.004 of the rates did free three segments so, but from 1 s after its stop on.
 
 ## Models once on a disk
 
