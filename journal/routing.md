@@ -99,7 +99,7 @@ While opening or deleting, the client asks another node too if one doesn't answe
 as the call has taken so far: 0.2 to 2 s for an answer, and 0.5 to 3 s of silence in a model's transfer. A transfer that
 keeps moving may take any time, which the call's timeout doesn't count. If etcd's leader was lost,
 the call also waits for an election, of 0.5 to 1.5 s. A node that was passed over may still carry out an opening, but
-that [can't undo a deletion](../docs/internals/protocol.md#to-a-node).
+that [can't undo a deletion](../docs/internals/protocol.md#messages).
 
 Each answer to a ping carries the node's load: how busy its units are, how much waits for them, and how much work it delivers, which gives its speed.
 Two to ten times a second, each stream compares its node with one other replica, and may move between two windows. It does so by chance, in proportion
