@@ -20,12 +20,9 @@ FIXED_ADDRESSES = ["setarch", "--addr-no-randomize"]
 # These only compute, or run on a simulator's clock. So they give way to the tests with real timeouts.
 PATIENT_MODULES = ("decode", "grid", "log", "model", "noise", "rounds", "sim")
 GIVE_WAY = ["nice", "-n", "19"]
-# These start no thread, take minutes each under the thread sanitizer, and run code that other tests run too.
-LONG_AND_OF_ONE_THREAD = (
-    "Scale.*:Simulated/Lag.*:Cells.*Within50Ms*:*PlantedBug*:KernelTest.*ThousandsOfTicks"
-    ":Simulation.AgreesAgainAfterMostDisksGoBack*:*Simulation.KeepsEveryPromise"
-)
-# This takes over five minutes there, and the other tests of splitting run the same threads.
+# Or each process that imports NumPy and SciPy spins two threads for every core, 8 s of CPU on 32.
+ONE_BLAS_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
+# This takes over five minutes under the thread sanitizer, and other tests run the same threads.
 LONG_AND_COVERED = "Splitting.GivesTheExactSum*"
 
 
@@ -68,7 +65,10 @@ def gtests(suite: str, build: Path, skipped: str = "") -> Iterator[Entry]:
     files = {"suppressions": Path(__file__).with_name("thread_suppressions.txt").read_text()}
     for module in sorted({file.relative_to(ROOT).parts[1] for file in ROOT.glob("src/**/*.test.cc")}):
         program = build / "src" / module / f"{module}_test"
-        words = [*GIVE_WAY * (module in PATIENT_MODULES), *FIXED_ADDRESSES * (suite != "cpp"), str(program)]
+        words = [*GIVE_WAY * (module in PATIENT_MODULES), *FIXED_ADDRESSES * (suite != "cpp")]
+        if suite == "thread":
+            words += ["tests/runner/if-threads", str(ROOT / "build" / program.relative_to(build))]
+        words.append(str(program))
         for case in gtest_cases(program, skipped):
             yield Entry(f"{suite}/{module}/{case}", [*words, f"--gtest_filter={case}"], environment, files)
 
@@ -108,7 +108,7 @@ def pytests(costs: Costs) -> Iterator[Entry]:
     ]
     for name, tests in groups.items():
         command = [sys.executable, "-m", "pytest", *flags, "@{folder}/tests"]
-        yield Entry(name, command, files={"tests": "\n".join(tests)})
+        yield Entry(name, command, ONE_BLAS_THREAD, {"tests": "\n".join(tests)})
 
 
 def corpora() -> Iterator[Entry]:
@@ -126,9 +126,7 @@ SUITES: dict[str, Callable[[Costs], Iterator[Entry]]] = {
     "cpp": lambda _: gtests("cpp", ROOT / "build"),
     "python": pytests,
     "address": lambda _: gtests("address", ROOT / "build-address"),
-    "thread": lambda _: gtests(
-        "thread", ROOT / "build-thread", f"{LONG_AND_OF_ONE_THREAD}:{LONG_AND_COVERED}"
-    ),
+    "thread": lambda _: gtests("thread", ROOT / "build-thread", LONG_AND_COVERED),
     "corpus": lambda _: corpora(),
     "model": lambda _: models(),
 }
