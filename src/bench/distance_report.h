@@ -7,7 +7,7 @@
 
 namespace seamgrid {
 
-/// One entry of `seamgrid bench distance --json`, less the options. docs/internals/grid.md lists the keys.
+/// One entry of `seamgrid bench distance --json`, less the options.
 nlohmann::ordered_json distance_json(const DistancePoint& point);
 
 std::string distance_table_head();
