@@ -62,3 +62,15 @@ The other sleeps are the lengths of faults.
 - **That a cold run would take 250 core-minutes.** It takes about twice that. The two sanitizers' builds and clang-tidy are most of it, and a change to a common header repeats much of each.
 - **That a search for a planted bug has a steady cost.** The first seed that finds one is luck, and any change to the catalog draws others. One search went from under 41 s to 154 s, before any sanitizer.
   Only a story that provokes the bug more often cures that.
+
+## When it had grown to 19 minutes
+
+With 4,535 entries, the tests took 26,400 s of CPU on a 32-core Xeon. That is 14 minutes in the best order, so no order could reach 12. The first guess, that new tests only lacked their costs, was wrong.
+
+| Change | What it gains by itself |
+|---|---|
+| A case that starts no thread and no process skips the thread sanitizer | 10,000 s, from 126 of that suite's 141 cases over 15 s |
+| One BLAS thread in Python tests | Importing NumPy, SciPy and sinter took 8.4 s of CPU, and takes 0.4 |
+
+The simulators have one thread, so that sanitizer could find no race in them, and took 50 times as long. A list of such cases had gone stale within a day, and would have hidden one that gained a thread.
+Now `tests/runner/if-threads` sees it in each run: the plain build goes first under strace, which kills it at its first `clone`. Any failure there, strace's own too, leads to the sanitized run. All cases still run under ASan and UBSan.
