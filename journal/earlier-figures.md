@@ -57,7 +57,58 @@ On the Zen 5, while other work kept all its cores busy. Local nodes, without TLS
 | 1,000, with 18,000 batches a second in all | 101 µs, 88 µs | 366 µs a second | 6.3 ms | 4.2 ms |
 | 2,000 of one batch a second (`--streams 2000 --each 1 --seconds 10`) | 377 µs, 393 µs | 75 µs a second | 37 ms | 19 ms |
 
+## Points without a clock
+
+Shots a second on 4 cores of a Zen 5 that other work was using too, in one run of 3 s each. Two modules, d rounds, 0.1% with an 8% seam, under `correlated`.
+
+```sh
+taskset -c 0-3 .venv/bin/python bench/unlogged_speed.py --seconds 3 --other FIRST_RELEASE/build/seamgrid
+```
+
+| d | `seamgrid sweep` | A job on three local nodes | `sinter collect`, with our decoder | The first release |
+|---|---|---|---|---|
+| 3 | 16.3M | 8.6M | 8.3M | 1.9M |
+| 5 | 5.5M | 2.2M | 1.5M | 0.66M |
+| 15 | 561k | 295k | 117k | 96k |
+| 51 | 29.5k | 7.4k | 3.9k | 5.0k |
+
+The sweep wrote under 0.1 MB/s, and the first release 9 to 46. A job runs at the lowest priority, so it yielded to the other work, and it loses about
+a second at its start and stop. Over 15 s it counts 94 to 96% of the shots that it decodes.
+
+## One core, against PyMatching
+
+`bench/versus_pymatching.py --fraction 0.05`: `count_mistakes --time` and PyMatching 2.4 on the same shots of two
+modules with a 10% seam, at distances 15, 25, 35 and 51, and bulk noise of 0.1, 0.3 and 0.5%. Times include reading the shots. The
+machine was an otherwise idle Zen 5. Each point is one run of 20 to 1,000 shots, and speed-ups are geometric means.
+
+| Rule | ns a defect | Speed-up over PyMatching | Over correlated PyMatching |
+|---|---|---|---|
+| `plain` | 21 to 41 | 79 (least: 31) | 296 |
+| `correlated` | 26 to 49 | 69 (least: 18) | 258 |
+| `accurate` | 48 to 88 | 37 (least: 12) | 137 |
+
+PyMatching took 850 to 6,230 ns a defect. `bench/ways_in.py` compares [small shots, weights and starting up](ways-in.md).
+
 ## A unit
 
 A unit's whole job on the night's mix takes 37 ns a defect on one such core under `correlated`, and 48 on each of 30, by [`bench/unit_cost.py`](../docs/internals/kernel.md#measuring).
 `plain` takes 0.85 of that, and `accurate` 1.8 times. AVX2 takes 15 to 30% longer than AVX-512. A quiet Zen 3, which has only AVX2, takes 50 ns.
+
+## A sweep's stages
+
+This times each stage of a sweep on a workload's mix of streams, and empties the second-level cache before each batch.
+`SEAMGRID_SIMD` picks the instruction set.
+
+```sh
+cmake --build build --target sweep_perf
+SEAMGRID_WORKLOAD=bench/workloads/night.toml build/src/sweep/sweep_perf --benchmark_filter=stages --benchmark_repetitions=9
+```
+
+These are ns for each defect, as medians of nine turns on one core of a busy AMD Zen 5 virtual machine. Checking includes
+decoding the correction and recording its delays.
+
+| | Drawing | Coding | Fingerprint | Checking | In all |
+|---|---|---|---|---|---|
+| AVX-512 | 3.2 | 0.8 | 0.3 | 2.8 | 7.1 |
+| AVX2 | 6.2 | 0.8 | 0.5 | 3.5 | 11.2 |
+| Portable | 7.7 | 3.8 | 2.6 | 7.3 | 21.4 |
