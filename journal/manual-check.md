@@ -43,3 +43,18 @@ Another model that wrote none of the code or the pages read every change to the 
 - The README said that only a job's stream passes `max_errors` in a stall. A sweep's does too.
 - The catalog's page bounded every racing transaction, but [streams without sizes](bug-a_stream_without_sizes_takes_room.md) aren't bounded.
 - The changelog said that a worker saves its shots however it ends, beside two known issues. Its step for resuming a stream named changed windows, and left out changed weights.
+
+## Shortening it for 0.3.0
+
+At 6f8602dd the manual had 50,952 words, against 843e18f's 44,118. Most of what went was a second copy: of the messages' header, the policy headers, `--help`, the metrics' help, or another page.
+Those copies had drifted. The control port's table lacked two requests, and the soak's example was too short to pass. The pages that fix the rules and the models weren't cut.
+[Timings of 0.2.0](earlier-figures.md) and [near repeats of other circuits](accuracy-runs.md) came here.
+
+| Check, by the model that edited it | Result |
+|---|---|
+| Every name in code type against the sources, the commands against `--help`, and the limits against their constants | They agree. Timeouts outside the policy headers weren't traced. |
+| The operator's steps with a wheel of an earlier build of 0.3.0: three nodes with TLS, run through a link by a user without root or etcd | They served. With a Python under `/root` they couldn't start, so the steps name the system's. systemd itself wasn't run. |
+| PyMatching, points without a clock, idle nodes, gaps and the Python client, timed again on three cores of a busy Xeon | The manual has these runs. |
+
+The default rule was 50 times as fast as PyMatching there, where 0.2.0 was 69 times on an idle Zen 5. The decoder hasn't slowed, at least at d=25 and 0.3%: in turn on 4,000 such shots,
+843e18f took 121, 112 and 111 µs a shot, and 6f8602dd 108, 108 and 107.
