@@ -14,7 +14,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, paused, seamgrid, wait_until
+from harness import PROGRAM, Cluster, bring_in, kill, paused, seamgrid, wait_until
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
@@ -205,6 +205,25 @@ def test_recover_brings_back_what_one_disk_holds(
     assert now.pop("after") > max(ids.values())
     assert now == ids
     assert "revoked" in Cluster(tmp_path / "ada").run("stream", "list", check=False).stderr
+
+
+def test_a_node_that_missed_a_writer_serves_only_once_its_disk_has_the_rounds(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(3, "--tls")
+    write(cluster, "early", 1)
+    pid = cluster.node(2)["pid"]
+    with paused(pid):  # The producer leaves before its handshake with this node has ended.
+        write(cluster, "late", 2)
+    wait_until(lambda: all_serve(cluster))
+    kill(pid)
+    cluster.down()
+    for node in (0, 1):
+        put_back(cluster, node, None)
+
+    start(cluster, 0, 1, 2)
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+    kept = {"early": 120, "late": 120}
+    wait_until(lambda: {each["name"]: each["acknowledged"] for each in cluster.status()["streams"]} == kept)
+    check(cluster, "late", 2)
 
 
 def saved_catalog_names(cluster: Cluster, node: int, name: str) -> bool:

@@ -30,7 +30,9 @@ struct ClusterStatus {
   /// The newest that any node gave. If none answered, it has only the cluster file's members.
   Catalog catalog;
   std::map<NodeId, Answer<NodeStatus>> nodes;  ///< One for each member.
-  std::set<NodeId> behind;  ///< Those that haven't heard of a stream that has moved to them.
+  /// Those that haven't heard of a stream that has moved to them, or lack entries. Invariant: a healthy node
+  /// has on its disk all that was acknowledged before the status was asked for, as far as healthy nodes show.
+  std::set<NodeId> behind;
 
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;

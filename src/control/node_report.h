@@ -8,6 +8,14 @@
 
 namespace seamgrid {
 
+/// Counts of a replica's entries. Unlike rounds, they include seals and the close.
+struct LogLengths {
+  uint64_t taken = 0;
+  uint64_t committed = 0;
+  uint64_t saved = 0;  ///< Committed, and synced on this node's disk. 0 while it lacks the model.
+  SG_FIELDS(taken, committed, saved)
+};
+
 /// One stream, as one of its replicas sees it.
 struct StreamReport {
   StreamId id = 0;
@@ -21,7 +29,8 @@ struct StreamReport {
   double lag_ms = 0;
   bool closed = false;
   double cores = 0;  ///< That this node has lately spent on decoding it.
-  SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed, cores)
+  std::optional<LogLengths> log;  ///< Earlier releases don't say.
+  SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed, cores, log)
 
   uint64_t backlog() const { return acknowledged - std::min(delivered, acknowledged); }
 };

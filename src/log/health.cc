@@ -51,6 +51,13 @@ bool Health::is_catching_up(const Replica& replica) const {
          (replica.commit() < commit && now - since > kLongestLag);
 }
 
+Index Health::saved_entries(const Replica& replica) const {
+  if (!host_.has_model(replica.id)) return 0;
+  Index saved = replica.commit();
+  while (saved > replica.first() && replica.slot(saved - 1).frame > store_.journal().synced_frame()) --saved;
+  return saved;
+}
+
 bool Health::is_stalled() const { return store_.backlogged() || writing_for() > kStalledAfter; }
 
 Duration Health::write_time() const { return std::max(last_write_, writing_for()); }

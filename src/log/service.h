@@ -119,6 +119,13 @@ struct StreamView {
   bool catching_up = false;
 };
 
+/// How many entries a replica has.
+struct EntryCounts {
+  Index taken = 0;
+  Index committed = 0;
+  Index saved = 0;  ///< Committed and synced, so that this disk alone could give them back. 0 without the model.
+};
+
 /// A reader's place in a stream. The first batch is the one that holds `from`, or starts there.
 struct ReadPoint {
   StreamId stream = 0;
@@ -204,6 +211,8 @@ class Service {
   bool check_abandoned(StreamId stream);
 
   std::optional<StreamView> view(StreamId stream) const;
+  /// All 0 if the stream isn't here.
+  EntryCounts entry_counts(StreamId stream) const;
   /// Its own copy, which a quorum may have passed, or may not hold yet. Empty if the stream isn't here.
   SavedCursor cursor(StreamId stream) const;
   /// The next batch. If there is none in memory, `on_change` says when to try again. Throws `Error`

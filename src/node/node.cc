@@ -437,7 +437,12 @@ class Node::State final : roundlog::Host {
       if (!is_named || log_.catalog_missed_move(id)) report.unlisted_streams.push_back(record_in_journal(id));
     }
     report.streams_catching_up += log_.count_catching_up(named);
+    const size_t first = report.streams.size();
     streams_.add_to(report, ids);
+    for (StreamReport& stream : std::span(report.streams).subspan(first)) {
+      const auto [taken, committed, saved] = log_.entry_counts(stream.id);
+      stream.log = {taken, committed, saved};
+    }
   }
 
   NodeReport report_without_streams() const {
