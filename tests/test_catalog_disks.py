@@ -207,7 +207,9 @@ def test_recover_brings_back_what_one_disk_holds(
     assert "revoked" in Cluster(tmp_path / "ada").run("stream", "list", check=False).stderr
 
 
-def test_a_node_that_missed_a_writer_serves_only_once_its_disk_has_the_rounds(make_cluster: MakeCluster) -> None:
+def test_a_node_that_missed_a_writer_serves_only_once_its_disk_has_the_rounds(
+    make_cluster: MakeCluster,
+) -> None:
     cluster = make_cluster(3, "--tls")
     write(cluster, "early", 1)
     pid = cluster.node(2)["pid"]

@@ -38,21 +38,24 @@ std::set<NodeId> nodes_behind_on_moves(const ClusterStatus& status) {
   return behind;
 }
 
-/// While streams are written, each node lacks something that another has just shown. So those are asked again,
-/// against the same goal.
+/// While streams are written, each node lacks something that another has just shown. So those are asked
+/// again, against the same goal.
 std::set<NodeId> nodes_lacking_entries(const ClusterStatus& status, const ControlClient& client,
                                        std::map<NodeId, Member> nodes, Duration timeout) {
   using namespace std::chrono_literals;
   const OwedEntries owed(status);
   std::erase_if(nodes, [&](const auto& node) {
     const NodeId id = node.first;
-    return !status.nodes.contains(id) || !status.healthy(id) || owed.are_saved_by(id, *status.nodes.at(id).reply);
+    return !status.nodes.contains(id) || !status.healthy(id) ||
+           owed.are_saved_by(id, *status.nodes.at(id).reply);
   });
   const Time deadline = Clock::now() + std::min<Duration>(timeout, 5s);
   for (Duration pause = 100ms; !nodes.empty() && Clock::now() < deadline; pause *= 2) {
     std::this_thread::sleep_until(std::min(Clock::now() + pause, deadline));
-    for (const auto& [id, node] : client.ask_all<NodeStatus>(nodes, AskStatus{.only_own_streams = true}, timeout)) {
-      if (node.reply && node.reply->node.value_or(id) == id && owed.are_saved_by(id, *node.reply)) nodes.erase(id);
+    for (const auto& [id, node] :
+         client.ask_all<NodeStatus>(nodes, AskStatus{.only_own_streams = true}, timeout)) {
+      if (node.reply && node.reply->node.value_or(id) == id && owed.are_saved_by(id, *node.reply))
+        nodes.erase(id);
     }
   }
   const auto ids = nodes | std::views::keys;

@@ -28,7 +28,7 @@ struct StreamReport {
   /// the consumer is known to have awaited one, if that is longer.
   double lag_ms = 0;
   bool closed = false;
-  double cores = 0;  ///< That this node has lately spent on decoding it.
+  double cores = 0;               ///< That this node has lately spent on decoding it.
   std::optional<LogLengths> log;  ///< Earlier releases don't say.
   SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed, cores, log)
 

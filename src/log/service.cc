@@ -447,7 +447,9 @@ std::optional<StreamView> Service::view(StreamId stream) const {
 
 EntryCounts Service::entry_counts(StreamId stream) const {
   const Replica* replica = state_->find(stream);
-  return replica != nullptr ? EntryCounts{replica->end(), replica->commit(), state_->health.saved_entries(*replica)} : EntryCounts{};
+  return replica != nullptr
+             ? EntryCounts{replica->end(), replica->commit(), state_->health.saved_entries(*replica)}
+             : EntryCounts{};
 }
 
 SavedCursor Service::cursor(StreamId stream) const {
