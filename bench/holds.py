@@ -5,7 +5,7 @@ stream's rounds had a lag over 50 ms. Corrections are left out if they arrived w
 or fell silent, or 3 s after one slowed down. A return excuses nothing.
 
 With the logs of bench/probe.py, a second verdict also leaves out, for each stream of a job, the seconds in
-which that stream had no majority: at some moment, all the running probes of its cell were missing theirs. A
+which that stream had no majority: at some moment, most probes of its cell ran, and all of those missed. A
 cell must be just its streams' replicas. A stream that was generated in two cells had other replicas, which no
 probe pings, so nothing more is left out for it. Use --moved for any other whose replicas changed.
 
@@ -28,6 +28,8 @@ FLAT = 0.005
 LATE_SHARE = 0.01
 DEATH_S = 1.0
 SLOWING_S = 3.0
+#: A report names only so many of a stream's last generators.
+MOST_GENERATORS = 64
 
 Span = tuple[float, float]
 #: Each cell's nodes, and the run's seconds in which it had no majority.
@@ -76,7 +78,7 @@ def seconds_without_majority(logs: list[list[Any]], started: float) -> set[int]:
     for start, end in pairwise(sorted({*running, *missing})):
         probes += running[start]
         misses += missing[start]
-        if 0 < misses == probes:
+        if misses == probes and 2 * probes > len(logs):
             seconds.update(range(math.floor(start), math.ceil(end)))
     return seconds
 
@@ -85,8 +87,9 @@ def stalls_by_stream(report: Any, stalls: Stalls, moved: Collection[str] = ()) -
     return {
         stream["name"]: seconds
         for stream in report["by_stream"]
+        if 0 < len(stream.get("generators", [])) < MOST_GENERATORS and stream["name"] not in moved
         for cell, seconds in stalls.items()
-        if stream.get("generators") and cell.issuperset(stream["generators"]) and stream["name"] not in moved
+        if cell.issuperset(stream["generators"])
     }
 
 

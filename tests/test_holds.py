@@ -50,6 +50,10 @@ def test_machines_that_stall_in_turn_leave_a_majority() -> None:
     assert seconds_without_majority(logs, 1000) == set()
 
 
+def test_a_probe_that_outlives_the_others_excuses_nothing() -> None:
+    assert seconds_without_majority([log(1010, (1005.1, 1005.2)), log(1002), log(1002)], 1000) == set()
+
+
 @pytest.mark.parametrize(
     ("generators", "second", "flags", "is_excused"),
     [
@@ -58,6 +62,7 @@ def test_machines_that_stall_in_turn_leave_a_majority() -> None:
         ([3], 5, [], False),
         ([0, 3], 5, [], False),
         ([], 5, [], False),
+        ([0, 1] * 32, 5, [], False),
         ([0], 5, ["--moved", "one"], False),
     ],
 )
