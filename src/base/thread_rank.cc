@@ -1,9 +1,10 @@
 #include "base/thread_rank.h"
 
 #include <linux/sched.h>
-#include <linux/sched/types.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include <cstdint>
 
 namespace seamgrid {
 namespace {
@@ -14,10 +15,22 @@ constexpr uint64_t kLongSliceNs = 4'000'000;
 constexpr int kComputingNiceness = 5;
 constexpr int kBackgroundNiceness = kComputingNiceness + 10;
 
+/// As in sched_setattr(2). The kernel's header for it can't be included beside the C library's threads.
+struct SchedAttr {
+  uint32_t size;
+  uint32_t sched_policy;
+  uint64_t sched_flags;
+  int32_t sched_nice;
+  uint32_t sched_priority;
+  uint64_t sched_runtime;
+  uint64_t sched_deadline;
+  uint64_t sched_period;
+};
+
 }  // namespace
 
 void set_thread_rank(ThreadRank rank) {
-  sched_attr attributes{};
+  SchedAttr attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
   switch (rank) {
     case ThreadRank::kAnswers:
