@@ -68,3 +68,20 @@ In the last row's runs the p99 of all rounds was 21, 17 and 18 ms, from 248, 459
 A sweep ends all its windows at once. That took up to 82 ms, and up to 145 for the three streams that still built tables. We haven't run it since their cure, nor for the whole 300 s, in which only a last segment of over 3 s can fail a stream.
 
 In one run of the big night on 25 machines, the endless d=51 streams then had a median lag of 15.7 ms, and those at d=39 had 15.6. Other changes and other hosts lay between the two runs, so compare only within each.
+
+## Why large windows still miss first
+
+In a later run on 25 machines, two thirds of the 69 streams that missed had d = 39 or more. **Wrong guess:** that their last leg, their place in the queue or their corrections' bytes made them later. They aren't later. They are judged on fewer corrections.
+
+| Corrections in the run | Streams | With d ≥ 39 | The median stream's p50 / p99, ms | Late rounds | Missed | Expected by chance |
+|---|---|---|---|---|---|---|
+| Under 300 | 88 | 88 | 13.5 / 35 | 0.36% | 8 | 6 |
+| To 1,000 | 400 | 335 | 14.1 / 39 | 0.36% | 26 | 16 |
+| To 3,000 | 517 | 330 | 14.2 / 40 | 0.33% | 8 | 10 |
+| To 10,000 | 507 | 208 | 13.9 / 39 | 0.30% | 2 | 6 |
+| More | 1,608 | 74 | 15.8 / 39 | 0.29% | 16 | |
+
+The last column gives each stream the late share of a random one with d ≤ 15 and over 30,000 corrections, and draws its own independently. This count leaves out the faults more roughly than the judge, so it has 60 misses.
+Acknowledgements took 12.5 ms of the median lag of 15.4, so a quicker last leg could gain little.
+
+By the same draw, half the late share would leave 3 of the first three rows' 31 misses, a quarter 0.4, and a tenth 0.05. So a run holds only if about 0.05% of all rounds are late.
