@@ -116,3 +116,8 @@ These hosts were a little calmer than the last, so the gain isn't all the rules'
 - Seconds were excused only if no probe of any cell had a majority, and there were none. Judging each cell by its own probes could only excuse more.
 
 80 machines weren't tried, since 25 don't hold.
+
+## Fewer turns
+
+Question: a fit of those runs says that the machines' network costs 27 µs a packet, and little by the byte. Which way of taking fewer turns cuts packets and CPU, and at what lag?
+Loopback has no such cost. One cell of five machines can show it, with a build that changes its way every 5 s.
