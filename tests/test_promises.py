@@ -127,6 +127,27 @@ def fail_the_last_consumer(record: list[Event]) -> None:
     find(record, "finished")[-1].update(kind="error", message="a newer consumer has opened it")
 
 
+def of_device(record: list[Event], kind: str, name: str) -> list[Event]:
+    return of_kind(group_by(record, "device")[name], kind)
+
+
+def lose_a_devices_measurements(record: list[Event]) -> None:
+    of_device(record, "resumed", "hard")[-1]["position"] = [0, 0]
+
+
+def update_a_device_without_a_majority(record: list[Event]) -> None:
+    lost, back = of_kind(record, "majority_lost", "majority_back")[:2]
+    of_device(record, "updated", "hard")[-1]["time"] = (lost["time"] + back["time"]) / 2
+
+
+def decode_other_measurements(record: list[Event]) -> None:
+    of_device(record, "began", "soft")[0]["sample"] ^= 1
+
+
+def count_a_programs_round_twice(record: list[Event]) -> None:
+    of_device(record, "updated", "program")[5]["tally"][0] += 1
+
+
 @pytest.mark.parametrize(
     ("plant", "promise"),
     [
@@ -145,6 +166,10 @@ def fail_the_last_consumer(record: list[Event]) -> None:
         (forget_a_saved_cursor, "once"),
         (refuse_without_a_reason, "refusal"),
         (fail_the_last_consumer, "service"),
+        (lose_a_devices_measurements, "saved"),
+        (update_a_device_without_a_majority, "majority"),
+        (decode_other_measurements, "reference"),
+        (count_a_programs_round_twice, "once"),
     ],
 )
 def test_the_checker_finds_a_planted_violation(

@@ -27,6 +27,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--times", type=int, default=1, help="go through the faults so often")
     run.add_argument("--hold_s", type=float, default=3, help="how long each fault lasts at least")
     run.add_argument("--replicas", type=int)
+    run.add_argument("--racks", action="store_true", help="harm whole racks, of two nodes each")
     run.add_argument("--all_threads", action="store_true", help="give nodes threads for sockets and the pool")
     watching = verbs.add_parser("watch", help="record traffic on a cluster that you harm yourself")
     watching.add_argument("--cluster", type=Path, required=True)
@@ -56,13 +57,21 @@ def _record(args: argparse.Namespace) -> Path:
     if args.verb == "watch":
         return watch(args.cluster, args.out, seconds=args.seconds, **load)
     faults = [FAULTS[name] for pattern in args.only for name in fnmatch.filter(FAULTS, pattern)] * args.times
+    faults = [fault for fault in faults if not (args.racks and fault.changes_machines)]
     if not (faults := faults[args.part[0] - 1 :: args.part[1]]):
         sys.exit(f"no fault matches {args.only}; --help lists them")
     isolate()
     args.out.mkdir(parents=True)
     hosts = Namespaces(args.out.resolve())
     return run_faults(
-        hosts, faults, hold_s=args.hold_s, replicas=args.replicas, all_threads=args.all_threads, **load
+        hosts,
+        faults,
+        hold_s=args.hold_s,
+        replicas=args.replicas,
+        all_threads=args.all_threads,
+        racks=args.racks,
+        rich_jobs=True,
+        **load,
     )
 
 

@@ -19,7 +19,8 @@ class Violation:
     message: str
 
     def __str__(self) -> str:
-        where = " ".join(str(self.event[key]) for key in ("time", "stream", "session") if key in self.event)
+        keys = ("time", "stream", "device", "session")
+        where = " ".join(str(self.event[key]) for key in keys if key in self.event)
         return f"{self.promise}: {where}: {self.message}"
 
 

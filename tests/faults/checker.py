@@ -5,6 +5,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from faults.check_corrections import Violation, check_corrections, check_tallies
+from faults.check_devices import check_devices
 from faults.client import SEALED_BY_NODES
 from faults.history import logged_shots, reference_answers, sessions
 from faults.record import Event, group_by, of_kind
@@ -119,6 +120,7 @@ def check(folder: Path, record: list[Event], streams: Iterable[Stream] = STREAMS
     found += _check_jobs(record)
     edges = [event["time"] for event in of_kind(record, "majority_lost", "majority_back")]
     outages = list(zip(edges[::2], [*edges[1::2], float("inf")], strict=False))
+    found += check_devices(folder, record, outages)
     by_stream = group_by(record, "stream")
     for stream in streams:
         events = by_stream.get(stream.name, [])

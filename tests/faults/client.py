@@ -33,7 +33,14 @@ def produce(cluster: seamgrid.Cluster, folder: Path, stream: Stream, note: Note,
     model = seamgrid.Model.from_detector_error_model_file(model_file(folder, stream))
     core, buffer = stream.window
     producer = cluster.open_producer(
-        stream.name, model, core=core, buffer=buffer, rule=stream.rule, when_full="raise", user=stream.user
+        stream.name,
+        model,
+        core=core,
+        buffer=buffer,
+        rule=stream.rule,
+        when_full="raise",
+        user=stream.user,
+        low_latency=stream.low_latency,
     )
     acknowledged = producer.position.stream_round
     note("opened", round=acknowledged)

@@ -23,10 +23,30 @@ _STREAMS: list[dict[str, object]] = [
     },
     {**SMALL, "distance": 5, "max_errors": 200_000},
 ]
+_RICH_STREAMS: list[dict[str, object]] = [
+    {**SMALL, "distance": 5, "rule": "ensemble", "count": 3, "rate": 200, "max_shots": 901},
+    {**SMALL, "p_seam": 0.03, "low_latency": True, "count": 2, "rate": 500, "max_shots": 1501},
+    {
+        "distance": 5,
+        "p_bulk": 0.0003,
+        "p_seam": 0.003,
+        "rounds_per_shot": 5,
+        "estimator": "splitting",
+        "max_relative_error": 0.05,
+    },
+]
+
+
+def _results(report: Any) -> dict[str, object]:
+    estimates = [point for point in report["points"] if point.get("estimator") == "splitting"]
+    return counts(report) | {p["strong_id"]: (p["splitting"]["runs"], p["per_shot"]) for p in estimates}
 
 
 class JobLoad:
-    def __init__(self, cluster_file: Path, directory: Path, seed: int, note: Recorder) -> None:
+    def __init__(
+        self, cluster_file: Path, directory: Path, seed: int, note: Recorder, *, is_rich: bool
+    ) -> None:
+        self._streams = _STREAMS + _RICH_STREAMS * is_rich
         self._cluster = Cluster(cluster_file.parent)
         self._cluster.file = cluster_file
         self._directory, self._seed, self._note = directory, seed, note
@@ -70,11 +90,12 @@ class JobLoad:
             "job",
             state=shown["state"],
             failure=shown["failure"],
-            counts=counts(report),
+            counts=_results(report),
             rounds=report["delivered"],
-            undisturbed_counts=counts(undisturbed),
+            undisturbed_counts=_results(undisturbed),
             undisturbed_rounds=undisturbed["delivered"],
             moves=report["moves"]["count"],
+            changes=sum(len(stream["generators"][1:]) for stream in report["by_stream"]),
         )
         self._cluster.run("job", "delete", self._job.id)
         self._job = None
@@ -84,4 +105,4 @@ class JobLoad:
         self._reference.wait()
 
     def _sweep(self, name: str) -> Sweep:
-        return Sweep(self._directory / name, *_STREAMS, seed=self._seed)
+        return Sweep(self._directory / name, *self._streams, seed=self._seed)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -45,20 +46,34 @@ class Machines(Cluster):
         size: int = SIZE,
         units: int = 2,
         all_threads: bool = False,
+        racks: bool = False,
     ) -> None:
+        """With `racks`, there are `size` racks of two nodes, and each stream has a copy in each."""
         super().__init__(directory)
         self.hosts = hosts
-        self.members = list(range(size))
+        self.members = list(range(2 * size if racks else size))
+        self._racks = size if racks else None
+        replicas = replicas or self._racks
         self._units = units
         self._all_threads = all_threads
         self._processes: dict[int, subprocess.Popen[bytes]] = {}  # Those that should be running.
-        nodes = ", ".join(f'{{ id = {node}, address = "{hosts.add(node)}" }}' for node in self.members)
+        keys = [
+            f'id = {n}, address = "{hosts.add(n)}"' + f', rack = "r{n % size}"' * racks for n in self.members
+        ]
+        nodes = ", ".join(f"{{ {each} }}" for each in keys)
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
         lines += ['credentials = "credentials"'] * hosts.needs_credentials
         lines += [f"replicas = {replicas}"] * bool(replicas)
         self.file.write_text("\n".join([*lines, "[limits]", f"seal_after_s = {SEAL_AFTER_S}", ""]))
         if hosts.needs_credentials:
             self.run("credentials")
+
+    def draw_victims(self, count: int, rng: random.Random) -> list[int]:
+        """So many nodes, or the nodes of so many racks."""
+        if not self._racks:
+            return sorted(rng.sample(self.members, count))
+        racks = rng.sample(range(self._racks), count)
+        return [node for node in self.members if node % self._racks in racks]
 
     def data(self, node: int) -> Path:
         return self.hosts.disk(node) / "data"
@@ -134,7 +149,10 @@ class Machines(Cluster):
                 if process.poll() is not None:
                     raise Stuck(f"node {node} ended by itself, with status {process.returncode}")
             nodes = self.status()["nodes"]
-            return all(n["state"] == "serving" and n["safe_to_stop"] and n["etcd_voter"] for n in nodes)
+            voters = sum(bool(n["etcd_voter"]) for n in nodes if n["state"] == "serving")
+            return voters == (self._racks or len(nodes)) and all(
+                n["state"] == "serving" and n["safe_to_stop"] for n in nodes
+            )
 
         expect("every node to serve, vote and be safe to stop", is_whole)
 

@@ -13,10 +13,14 @@ that the cluster may have seen and nothing that it didn't say, wherever the clie
 | corrected | consumer | `round`, `rounds`, `shot`, `round_in_shot`, `edges`, `flip`, `sealed`, `failed` |
 | confirmed, saved | consumer | `round`, `tally` |
 | finished | consumer | |
-| error | both | `message` |
+| error | both, and a device | `message` |
+| resumed, ended | device | `position`, `tally`. Its events have `device` in place of `stream` and `role`. |
+| began | device | `shot`, `sample` |
+| secured | device | `position`, which is acknowledged |
+| updated, flushed | device | `tally`, and an update's `shot` and last round, `until` |
 | fault, mended, whole | runner | `name` |
 | majority_lost, majority_back | runner | |
-| job | runner | `state`, `failure`, `moves`; `counts` and `rounds`, each also as `undisturbed_` |
+| job | runner | `state`, `failure`, `moves`, `changes`; `counts` and `rounds`, also `undisturbed_` |
 | problem | runner | `promise`, `message` |
 """
 
@@ -48,12 +52,12 @@ class Recorder:
 class Reader:
     """Follows a record while it is written."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, processes: str = "*") -> None:
+        self._folder, self._processes = folder, processes
         self._offsets: dict[Path, int] = {}
 
     def news(self) -> Iterator[Event]:
-        for path in self._folder.glob("*.jsonl"):
+        for path in self._folder.glob(f"{self._processes}.jsonl"):
             with path.open("rb") as file:
                 file.seek(self._offsets.setdefault(path, 0))
                 for line in file:

@@ -27,7 +27,7 @@ def _flowing(traffic: Traffic, workload: Path, scale: float) -> Iterator[None]:
 
 
 def _suffer(machines: Machines, traffic: Traffic, fault: Fault, rng: random.Random, hold_s: float) -> None:
-    scene = Scene(machines, traffic, sorted(rng.sample(machines.members, fault.victims)), rng)
+    scene = Scene(machines, traffic, machines.draw_victims(fault.victims, rng), rng)
     name = f"{fault.name} {scene.nodes}"
     traffic.expect_a_running_job()
     print(time.strftime("%T"), name, flush=True)
@@ -59,10 +59,12 @@ def run_faults(
     replicas: int | None = None,
     job_timeout_s: float = TIMEOUT_S,
     all_threads: bool = False,
+    racks: bool = False,
+    rich_jobs: bool = False,
 ) -> Path:
     """Inflicts each fault in turn on one cluster. Returns the record's folder."""
-    machines = Machines(hosts.directory, hosts, replicas=replicas, all_threads=all_threads)
-    traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s)
+    machines = Machines(hosts.directory, hosts, replicas=replicas, all_threads=all_threads, racks=racks)
+    traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s, rich_jobs=rich_jobs)
     try:
         machines.start(machines.members)
         machines.expect_whole()
@@ -93,7 +95,7 @@ def watch(
     cluster_file: Path, directory: Path, *, seed: int, seconds: float, workload: Path, scale: float
 ) -> Path:
     """Records traffic on a cluster that someone else harms, and replaces a client now and then."""
-    traffic, rng = Traffic(cluster_file, directory, seed), random.Random(seed)
+    traffic, rng = Traffic(cluster_file, directory, seed, rich_jobs=True), random.Random(seed)
     with _flowing(traffic, workload, scale):
         print("The traffic flows.", flush=True)
         end = time.monotonic() + seconds

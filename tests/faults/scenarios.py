@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
@@ -39,6 +40,8 @@ class Scene:
 
 
 Steps = Iterator[None]
+#: Longer than a grey machine takes to hand its streams over.
+_GREY_S = 4
 
 
 def stopped(scene: Scene, number: signal.Signals = signal.SIGKILL) -> Steps:
@@ -71,6 +74,48 @@ def cut(scene: Scene, *, ways: str, peers: str = "all") -> Steps:
     scene.network.drop({"both": outward + inward, "out": outward, "in": inward}[ways])
     yield
     scene.network.drop([])
+
+
+def stuttering(scene: Scene, seconds: float = _GREY_S) -> Steps:
+    """The victims run a fifth of the time, and never stop for long enough to seem dead."""
+    pids, ended = scene.machines.family(scene.nodes), threading.Event()
+
+    def stutter() -> None:
+        while not ended.wait(0.03):
+            send(pids, signal.SIGSTOP)
+            time.sleep(0.12)
+            send(pids, signal.SIGCONT)
+
+    thread = threading.Thread(target=stutter, daemon=True)
+    thread.start()
+    try:
+        time.sleep(seconds)
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+def links_slow(scene: Scene) -> Steps:
+    def shape(verb: str, *queue: str) -> None:
+        for node in scene.nodes:
+            words = ["tc", "qdisc", verb, "dev", "eth0", "root", *queue]
+            subprocess.run([*scene.network.launcher(node), *words], check=True)
+
+    shape("add", "tbf", "rate", "1mbit", "burst", "8k", "latency", "20ms")
+    time.sleep(_GREY_S)
+    yield
+    shape("del")
+
+
+def deaths_among_hand_overs(scene: Scene, count: int) -> Steps:
+    """Others die at any point of the victims' hand-overs, and start again."""
+    for _ in stuttering(scene, scene.rng.uniform(0.5, _GREY_S)):
+        dead = scene.machines.draw_victims(count, scene.rng)
+        scene.machines.stop(dead)
+        time.sleep(1)
+    scene.machines.start(dead)
+    yield
 
 
 def spoilt(scene: Scene, harm: Callable[[Path, Path, random.Random], None], part: str) -> Steps:
@@ -307,6 +352,10 @@ class Fault:
         """Generators hold no votes, and a full disk may still save."""
         return self.victims > SIZE // 2 and not self.name.startswith(("kill-generators", "full-disk"))
 
+    @property
+    def changes_machines(self) -> bool:
+        return self.steps in (replaced, exchanged)
+
     def inflict(self, scene: Scene) -> contextlib.AbstractContextManager[None]:
         return contextlib.contextmanager(self.steps)(scene)
 
@@ -340,6 +389,10 @@ def _all_faults() -> dict[str, Fault]:
             )
             for harm in disk_harm.HARMS
         ),
+        ("stutter", stuttering, minority),
+        ("slow-link", links_slow, minority),
+        ("stutter-and-kill-two", partial(deaths_among_hand_overs, count=2), minority),
+        ("stutter-and-kill-all", partial(deaths_among_hand_overs, count=SIZE), minority),
         ("kill-all-and-keep-away", majority_returns, minority),
         ("flap", flapping, minority),
         ("flap-all", all_flapping, (0,)),

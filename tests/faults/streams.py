@@ -23,7 +23,8 @@ class Stream:
     rate: int  #: Rounds a second.
     #: The core and the buffer. They are short, so that faults and cursors fall between a shot's windows.
     window: tuple[int, int]
-    rule: Literal["plain", "correlated", "accurate"] = "plain"
+    rule: Literal["plain", "correlated", "accurate", "ensemble"] = "plain"
+    low_latency: bool = False
     user: str = "faults"
     #: Its cursor stays at 0 until the end, so the nodes must keep it all and each consumer reads it again.
     is_kept: bool = False
@@ -54,6 +55,16 @@ STREAMS = [
     ),
     Stream(
         "accurate", distance=5, p_bulk=0.003, rounds_per_shot=60, rate=300, window=(20, 3), rule="accurate"
+    ),
+    Stream(
+        "ensemble",
+        distance=5,
+        p_bulk=0.005,
+        rounds_per_shot=50,
+        rate=100,
+        window=(20, 3),
+        rule="ensemble",
+        low_latency=True,
     ),
 ]
 

@@ -33,3 +33,9 @@ def print_summary(record: list[Event]) -> None:
         f"{sum(event['round'] for event in of_kind(record, 'closed'))} rounds sent, "
         f"{sum(event['rounds'] for event in corrections)} read"
     )
+    jobs = of_kind(record, "job")
+    print(
+        f"{sum(event['position'][0] for event in of_kind(record, 'ended'))} shots of devices, "
+        f"in {kinds['resumed']} openings; {len(jobs)} jobs, with {sum(job['changes'] for job in jobs)} "
+        f"changes of generator and {sum(job['moves'] for job in jobs)} moves"
+    )

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from faults.devices import DEVICES, draw_measurements
 from faults.job_load import JobLoad
 from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
@@ -34,7 +35,13 @@ def expect(what: str, condition: Callable[[], object], timeout_s: float = TIMEOU
 
 class Traffic:
     def __init__(
-        self, cluster_file: Path, directory: Path, seed: int, job_timeout_s: float = TIMEOUT_S
+        self,
+        cluster_file: Path,
+        directory: Path,
+        seed: int,
+        job_timeout_s: float = TIMEOUT_S,
+        *,
+        rich_jobs: bool = False,
     ) -> None:
         self._job_timeout_s = job_timeout_s
         self.folder = directory / "record"
@@ -46,8 +53,9 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
-        self._jobs = JobLoad(cluster_file, directory, seed, self.note)
+        self._jobs = JobLoad(cluster_file, directory, seed, self.note, is_rich=rich_jobs)
         draw_samples(self.folder, seed)
+        draw_measurements(self.folder, seed)
 
     def begin(self, workload: Path, scale: float) -> None:
         if tomllib.loads(self._cluster_file.read_text()).get("credentials"):
@@ -69,23 +77,36 @@ class Traffic:
         expect("the job to count shots", self._jobs.shots)
 
     def start(self, role: str) -> None:
-        """Starts a process, and waits until it has opened every stream."""
+        """Starts a process, and waits until it has opened every stream. The devices go with the producer."""
         name = f"{role}{len(self._started)}"
         module = (sys.executable, "-m", "faults.client")
         self._spawn(role, *module, role, self._cluster_file, self.folder, name, self._seed)
+        if role == "producer":
+            self._start_devices()
         expect(f"{name} to open", lambda: self._look() and self._counts[name, "opened"] >= len(STREAMS))
+
+    def _start_devices(self) -> None:
+        name = f"device{len(self._started)}"
+        module = (sys.executable, "-m", "faults.devices")
+        self._spawn("device", *module, self._cluster_file, self.folder, name, self._seed)
+        expect(f"{name} to open", lambda: self._look() and self._counts[name, "resumed"] >= len(DEVICES))
 
     def kill(self, role: str) -> None:
         self.latest[role].kill()
+        if role == "producer":
+            self.kill("device")
         self.latest[role].wait()
 
     def expect_service(self) -> None:
         """Waits until rounds that are offered from now on are corrected, and cursors past them saved."""
         self._look()
+        shots = {name: self._end(name, "began") for name in DEVICES}
         for stream, target in [(s, self._end(s.name, "offered")) for s in STREAMS if s.user != HOG]:
             kind = "corrected" if stream.is_kept else "saved"
             what = f"round {target} of {stream.name} to be {kind}"
             expect(what, partial(self._has_passed, stream.name, kind, target))
+        for name, shot in shots.items():
+            expect(f"device {name} to pass shot {shot}", partial(self._has_passed, name, "updated", shot))
 
     def seconds_without_acknowledgement(self) -> float:
         self._look()
@@ -166,8 +187,8 @@ class Traffic:
             if process.poll() not in (None, 0, -signal.SIGKILL):
                 raise Stuck(f"the {role} ended by itself, with status {process.returncode}")
         for event in self._reader.news():
-            if "stream" in event:
-                self._last[event["stream"], event["kind"]] = event
+            if name := event.get("stream", event.get("device")):
+                self._last[name, event["kind"]] = event
                 self._counts[event["session"].split(".")[0], event["kind"]] += 1
         return True
 
@@ -176,4 +197,4 @@ class Traffic:
 
     def _end(self, stream: str, kind: str) -> int:
         event = self._last.get((stream, kind), {"round": 0})
-        return int(event["round"] + event.get("rounds", 0))
+        return int(event["shot"] if "device" in event else event["round"] + event.get("rounds", 0))
