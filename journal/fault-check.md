@@ -1056,6 +1056,29 @@ Throwaway scripts then combined ordinary things on real nodes.
 Not checked: real power loss, separate machines, racks outside the simulator, upgrades, restores, sanitizers, and accuracy against PyMatching. Nothing showed whether a unit died within a leg, or a journal frame passed 2 MiB.
 Devices were fenced, not killed. The client's shared appends and alarms were read, and ran in all of the above. Soft input and programs never run in legs.
 
+## The last check of 0.3.0
+
+By a model that wrote none of the product. It wrote the runner's new parts.
+
+### New promises
+
+| The manual promises | Checked by |
+|---|---|
+| A device resumes at or after `acknowledged`, counts each update once, and has Stim's events | Record: `saved`, `once`, `syndrome`, `reference`. Devices are killed and fenced with the producer, and each successor draws other shots. |
+| Soft input and programs have all of a device's guarantees | The same, on a device of each kind. The truth is a run in process. |
+| Early corrections are only of acknowledged rounds | Record: `majority` and `reference` on the devices. The older recorded streams have their ends in two processes, so they never got one. |
+| `low_latency` and `ensemble` change no promise | A recorded stream with both, a device with the first, and a job's point with each |
+| A job's estimate by splitting is a sweep's, through any faults | Record: `job` compares the runs and every bit of the rate |
+| A grey machine, and the hand-overs that it causes, change no count | `stutter`, `slow-link`; and `stutter-and-kill-…`, which kill two or all at any point of the hand-overs |
+| Five racks survive the loss of any two | `--racks`: ten nodes, whose victims are whole racks. With three gone, nothing may be acknowledged. |
+| Streams and jobs go on through an upgrade from 843e18f | `scripts/faults upgrade`: that release's clients and checker, while each node that a fault restarts comes back upgraded |
+| `serving` means that the disk has what was acknowledged, and `recover` spreads the last copy | Authors, and `LastCopy` in the simulator |
+
+Blind spots: recorded devices never seal, change their noise or run endless shots. An earlier check did those. No time limit under 120 s is judged.
+
+**The question for separate machines:** when all lose power, and with it their page caches, does every acknowledged round, cursor, device position and job count survive, also among hand-overs?
+No kill on one machine shows that. Five servers of two cores, and a client that keeps its power and the record, are the least that can.
+
 ## What the first ten found
 
 | Finding | State |
