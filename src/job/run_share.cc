@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
 constexpr Duration kHurriedTick = std::chrono::microseconds(500);
-/// Decoding them again takes about five times as long as a baton.
-constexpr uint64_t kDefectsWorthABaton = 4 << 10;
 /// A stream that is doing well is tended more seldom, the more there are.
 constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);
@@ -318,9 +316,8 @@ Blob RunShare::spare_baton(Held& held, size_t streams) {
   const Time now = Clock::now();
   if (period >= TakeoverPolicy::kCursorAge || now < held.spared_at + period || !held.stream.has_started())
     return {};
-  const uint64_t defects = held.stream.checker().deliveries().defects;
-  if (defects < held.spared_defects + kDefectsWorthABaton) return {};
-  held.spared_defects = defects;
+  const Round delivered = held.stream.checker().deliveries().position.round;
+  if (std::exchange(held.spared_round, delivered) == delivered) return {};
   held.spared_at = now;
   return held.stream.spare_baton();
 }

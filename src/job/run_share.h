@@ -48,7 +48,7 @@ class RunShare final : public Share {
     std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
     JobStream stream;
     Time spared_at;  ///< `tending` guards it too, like the next.
-    uint64_t spared_defects = 0;
+    Round spared_round = 0;
     // The share's lock guards these.
     Round backlog = 0;
     std::optional<Leeway> leeway;
