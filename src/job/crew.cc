@@ -204,9 +204,11 @@ void Crew::judge(const Lateness& usual, const Census& census, const Sample& samp
   const bool has_place = now >= late_since_ + 2 * Policy::kBeat && census.fit >= Policy::kFewest &&
                          2 * (census.fit + extra) > static_cast<int>(mates_) + 1 &&
                          census.shunned + census.late_before < census.spare + extra;
+  Lateness incurable = lateness_;
+  incurable.streams -= Policy::kCuredByAShare * (vigour_ - Policy::kLeastVigour);
   const bool is_worth_it =
-      has_room &&
-      (is_far_behind || census.busy < (is_crowded(now) ? Policy::kStrained : Policy::kBusy) * census.fit);
+      has_room && (is_among_most || passes(incurable, Policy::kFarBehind, usual) ||
+                   census.busy < (is_crowded(now) ? Policy::kStrained : Policy::kBusy) * census.fit);
   if (health_ == Health::kLate && has_place && is_worth_it) {
     health_ = Health::kShunned;
     probation_ = next_probation(probation_, probation_ + (now - freed_at_));
@@ -328,7 +330,7 @@ const Vitals* Crew::present(NodeId peer, Time now) const {
 
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {
   const Vitals* const vitals = present(peer, now);
-  const bool wants_help = health_ == Health::kShunned || lateness_.streams > Policy::kKeepingUp;
+  const bool wants_help = health_ == Health::kShunned || is_busy() || lateness_.streams > Policy::kKeepingUp;
   return vitals != nullptr && vitals->health == Health::kFit && vitals->is_ready(run) &&
          now >= peers_.at(peer).back_at + peers_.at(peer).probation / (wants_help ? Policy::kShortenedBy : 1);
 }

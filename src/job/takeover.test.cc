@@ -247,6 +247,43 @@ TEST_F(BusyMachines, ShunOneThatStuttersAllTheSame) {
   }
 }
 
+/// One is dead, and the others' units are a third busy.
+struct FourFullMachines : FiveMachines {
+  FourFullMachines() {
+    kill(4);
+    least_work_of(0, 10s);
+  }
+
+  double least_work_of(NodeId id, Duration time) {
+    double least = HUGE_VAL;
+    for (int step = 0; step < time / 100ms; ++step) {
+      for (Machine& machine : machines) {
+        if (machine.takeover) machine.takeover->on_node({.busy = 0.27 * work_on(machine.id)});
+      }
+      run_for(100ms);
+      least = std::min(least, work_on(id));
+    }
+    return least;
+  }
+};
+
+TEST_F(FourFullMachines, EmptyOneWhoseStreamsAreLateOnlyOnceASmallerShareHasFailed) {
+  machines[0].delay = 26ms;
+  EXPECT_GT(least_work_of(0, 3s), 0.75);
+  EXPECT_EQ(least_work_of(0, 4s), 0);
+}
+
+TEST_F(FourFullMachines, EmptyOneThatIsHopelessAtOnce) {
+  machines[0].delay = 60ms;
+  EXPECT_EQ(least_work_of(0, 1500ms), 0);
+}
+
+TEST_F(FourFullMachines, GiveWorkToOneThatReturnsAsSoonAsItIsFit) {
+  start(4);
+  least_work_of(4, Policy::kProving + 2s);
+  EXPECT_GT(work_on(4), 0.4);
+}
+
 TEST_F(FiveMachines, ShunNoThirdThatOnlyStallsALittle) {
   machines[0].stopped_in_100_ms = machines[1].stopped_in_100_ms = 40ms;
   run_for(3s);

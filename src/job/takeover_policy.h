@@ -95,8 +95,10 @@ struct TakeoverPolicy {
   static constexpr Duration kVigourFalls = Ms(10'000);
   static constexpr Duration kVigourReturns = Ms(60'000);
   static constexpr double kLeastVigour = 0.5;
-  /// unless it passes this.
+  /// unless it passes this,
   static constexpr Bound kFarBehind{2, 0.2};
+  /// even with its streams so much less late for each whole share that it can still give up.
+  static constexpr double kCuredByAShare = 0.8;
   /// Beyond this they want it back as soon as it is calm, and shed streams to other cells.
   static constexpr double kStrained = 0.34;
   /// Less than a majority is never filled beyond this.
