@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from few_faults import four_trusted_links, one_failing_pair
 from harness import Cluster, seamgrid, wait_until
 from jobs import Job, leads
 from noisy_circuits import noisy_idling
@@ -56,6 +57,15 @@ def test_it_agrees_with_stims_own_shots(name: str, tmp_path: Path) -> None:
     errors = (decoder.decode_batch(events, bit_packed_shots=True) != flips).sum()
     assert 300 < errors < 6000  # Fewer would say little, and more would need no heat.
     assert point["per_shot"] == pytest.approx(errors / shots, rel=4.5 * math.hypot(0.03, errors**-0.5))
+
+
+@pytest.mark.parametrize("case", ["pair", "trusted"])
+def test_it_finds_the_few_faults_that_defeat_a_rule(case: str, tmp_path: Path) -> None:
+    noise, model, chance = one_failing_pair(1e-9, 0) if case == "pair" else four_trusted_links()
+    noise.to_file(tmp_path / "noise.stim"), model.to_file(tmp_path / "model.dem")
+    sweep = Sweep(tmp_path, {"circuit": "noise.stim", "decoder_dem": "model.dem", **SPLIT}, seed=1)
+    (point,) = sweep.run(None, "--plots=false")["points"]
+    assert point["per_shot"] / chance == pytest.approx(1, abs=0.3)
 
 
 def test_estimates_are_marked_and_are_no_rows(tmp_path: Path) -> None:

@@ -63,8 +63,9 @@ std::optional<double> cpu_seconds_for(const PreparedEntry& prepared, double budg
   if (tally.errors < kTellingErrors && by_shots > kSplittingSeconds) {
     try {
       const auto run = entry.postselection.empty() ? splitter.run({0}, gives_up) : std::nullopt;
-      if (!run && tally.errors == 0) return max_shots ? std::optional(by_shots) : std::nullopt;
-      if (run) per_shot = run->per_shot;
+      const std::optional<double> split = run ? run->per_shot : splitter.rough_chance();
+      if (!split && tally.errors == 0) return max_shots ? std::optional(by_shots) : std::nullopt;
+      if (run || tally.errors == 0) per_shot = split.value();
     } catch (const Error&) {
       return by_shots;  // No shots fail.
     }

@@ -147,11 +147,9 @@ ErrorRate split_rate(const SplitTally& tally, std::optional<Round> rounds, uint3
   if (!tally.gives_estimate()) return {Flag::kTooFewRuns, {0, 0, 1}};
   // Student's t, by its series. The runs are skewed, so their spread is as unsure as that of half as many.
   const double freedom = static_cast<double>(tally.runs) / 2;
-  // Runs can agree exactly, and yet none has met a shot that is rarer than all their shots together.
-  using splitting::Policy;
-  const double unseen = 3 / (Policy::kLeastShots * static_cast<double>(tally.runs)) + Policy::kLeftOut;
-  const double factor = std::exp(
-      std::hypot((1.96 + 2.37 / freedom + 3.1 / freedom / freedom) * tally.relative_error(), unseen));
+  const double factor =
+      std::exp(std::hypot((1.96 + 2.37 / freedom + 3.1 / freedom / freedom) * tally.relative_error(),
+                          splitting::Policy::kLeftOut));
   const double mean = std::min(tally.sum / static_cast<double>(tally.runs), 1.0);
   ErrorRate rate{Flag::kNone, {mean, mean / factor, std::min(mean * factor, 1.0)}};
   const auto [value, low, high] = rate.per_shot;

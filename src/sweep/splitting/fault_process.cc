@@ -9,7 +9,10 @@ FaultProcess::Table::Table(const FaultSpace& space, uint32_t origin_, std::vecto
     : origin(origin_), mechanisms(std::move(chosen)) {
   const Mechanisms& round = space.tables[origin];
   std::vector<double> rates;
-  for (const uint32_t mechanism : mechanisms) mean += rates.emplace_back(round.rates[mechanism]);
+  for (const uint32_t mechanism : mechanisms) {
+    mean += rates.emplace_back(round.rates[mechanism]);
+    if (rates.back() > 0) least_rate = std::min(least_rate, rates.back());
+  }
   if (mean > 0) place = AliasTable(rates);
 }
 

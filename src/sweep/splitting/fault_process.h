@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <functional>
+#include <ranges>
 
 #include "sweep/splitting/dice.h"
 #include "sweep/splitting/fault_space.h"
@@ -24,6 +27,8 @@ class FaultProcess {
   double mean() const { return mean_; }
   /// Over all rounds.
   uint64_t mechanisms() const { return mechanisms_; }
+  /// Of a mechanism that can happen. Infinite if none can.
+  double least_rate() const { return std::ranges::min(tables_ | std::views::transform(&Table::least_rate)); }
   bool has(Fault fault) const;
   /// A fault, in proportion to the rates. The mean must be above 0.
   Fault draw(Dice& dice) const;
@@ -40,6 +45,7 @@ class FaultProcess {
     std::vector<uint32_t> mechanisms;  ///< Sorted.
     AliasTable place;                  ///< In those.
     double mean = 0;
+    double least_rate = INFINITY;
   };
   FaultProcess() = default;
   void add_up();

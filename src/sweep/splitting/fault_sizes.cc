@@ -38,10 +38,7 @@ Graph::Graph(const FaultSpace& space) : boundary_(space.first_detector.back()), 
     const RoundKind& kind = space.device.model.kind(round, space.rounds());
     for (uint32_t i = 0; i < kind.detectors; ++i) parts_.push_back(kind.part_of(i));
     for (const Edge& edge : kind.edges) {
-      const uint32_t from = space.first_detector[round] + edge.from;
-      const uint32_t to = edge.far == Far::kBoundary
-                              ? boundary_
-                              : space.first_detector[round + (edge.far == Far::kNextRound)] + edge.to;
+      const auto [from, to] = space.ends_of(edge, round);
       const Weight weight = weights.emplace_back(edge.weight == 0 ? kMaxWeight + 1 : edge.weight);
       arcs_[from].push_back({to, weight});
       if (to != boundary_) arcs_[to].push_back({from, weight});

@@ -21,6 +21,12 @@ struct FaultSpace {
 
   uint32_t rounds() const { return table_of.size(); }
   const Mechanisms& of_round(uint32_t round) const { return tables[table_of[round]]; }
+  /// Of one of the model's edges, as detectors of the shot. The boundary comes after the last.
+  std::array<uint32_t, 2> ends_of(const Edge& edge, uint32_t round) const {
+    const uint32_t from = first_detector[round] + edge.from;
+    if (edge.far == Far::kBoundary) return {from, first_detector.back()};
+    return {from, first_detector[round + (edge.far == Far::kNextRound)] + edge.to};
+  }
 
   const Device& device;
   std::vector<Mechanisms> tables;        ///< As in `Device::noise`.

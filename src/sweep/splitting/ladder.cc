@@ -46,6 +46,26 @@ void balance(Mixture& mixture, Judge& judge, Dice& dice) {
     mixture.heated[i].exponent = tops[i] == 0 ? 0 : tops[i] / std::ranges::max(tops);
 }
 
+/// In a run of size 1, at an effort of 1.
+double usual_shots(const Ladder& ladder) {
+  return Policy::kLeastShots + Policy::kShotsPerStep * static_cast<double>(ladder.heats.size());
+}
+
+double most_shots(const Ladder& ladder) {
+  return std::ceil(Policy::kMostFaults / (ladder.mixture.mean_at(ladder.heats[0]) + 10));
+}
+
+/// The least chance that a hot try has some given set of so many faults, of which the first are pinned.
+double least_chance_of_set(const Ladder& ladder, size_t faults) {
+  double each = 1;
+  for (const auto& [process, exponent] : ladder.mixture.heated)
+    each = std::min(each, std::pow(ladder.heats[0], exponent) * process->least_rate());
+  double chance = std::pow(each, faults - ladder.mixture.pinned.size());
+  for (const Mixture::Process& pinned : ladder.mixture.pinned)
+    chance *= pinned->least_rate() / pinned->mean();
+  return chance;
+}
+
 }  // namespace
 
 std::optional<double> heat_needed(const Mixture& mixture, Judge& judge, Dice& dice) {
@@ -61,21 +81,38 @@ Ladder Ladder::find(Mixture mixture, Judge& judge, Dice& dice) {
   Population& scouts = *top.scouts;
   ladder.hot_chance = scouts.chance();
   ladder.heats = {top.heat};
+  ladder.fewest_faults = scouts.shots()[0].size();
   for (double heat = top.heat, step = Policy::kFirstStep; heat > 1;) {
     const double survived = scouts.cool_to(heat = std::max(1.0, heat * std::exp(-step)));
     ladder.heats.push_back(heat);
     if (ladder.heats.size() > Policy::kMostSteps) throw Error("its error rate is too low even to split");
     stir_after(step, Policy::kStirs, scouts);
+    for (const Faults& shot : scouts.shots())
+      ladder.fewest_faults = std::min(ladder.fewest_faults, shot.size());
     if (scouts.chance() > 0) step *= std::exp(survived - Policy::kSurvivors);
   }
   ladder.cold_chance = scouts.chance();
   return ladder;
 }
 
+void Ladder::allow_for_fewer_faults(double share, size_t known) {
+  if (fewest_faults <= std::max(known + 1, mixture.pinned.size())) return;
+  const double shots =
+      std::min(Policy::kShotsPerHeat * heats[0] * share,
+               Policy::kDrawsOfEachSet * hot_chance / least_chance_of_set(*this, fewest_faults - 1));
+  if (shots <= effort * usual_shots(*this)) return;
+  if (shots > most_shots(*this)) {
+    throw Error(
+        "its noise is {:.0f} times too low for failures to be counted, so splitting could miss a few sets of "
+        "under {} faults that cause most of them: raise the noise",
+        heats[0], fewest_faults);
+  }
+  effort = shots / usual_shots(*this);
+}
+
 Population Ladder::descend(double size, Judge& judge, Dice& dice) const {
-  const double wanted =
-      std::ceil(size * (Policy::kLeastShots + Policy::kShotsPerStep * static_cast<double>(heats.size())));
-  const double shots = std::min(wanted, std::ceil(Policy::kMostFaults / (mixture.mean_at(heats[0]) + 10)));
+  const double wanted = std::ceil(size * effort * usual_shots(*this));
+  const double shots = std::min(wanted, most_shots(*this));
   const auto stirs = static_cast<size_t>((Policy::kStirs + 2) * wanted / shots) - 2;
   const double tries = std::ceil(wanted / std::max(hot_chance, Policy::kLeastHotChance));
   Population population(mixture, judge, dice, heats[0], tries, shots);

@@ -43,6 +43,16 @@ struct Policy {
   /// In a population, which then takes about 200 MB. A run that would have more stirs more instead.
   static constexpr double kMostFaults = 4e6;
 
+  // A way of failing with one fault fewer than the usual is scarcer when hot, by a factor of the heat. So a
+  // run has enough shots that one of that way would at most double its estimate, or else enough tries to draw
+  // every such set of faults. Both allow for three in four being lost. See journal/few-faults.md.
+  static constexpr double kShotsPerHeat = 4;
+  static constexpr double kDrawsOfEachSet = 1;
+  /// Decoding every pair of faults is surer, if they are no more than those tries, or than this.
+  static constexpr double kMostPairs = 5e7;
+  /// Failures are sought out if their share of the hot ones would be this much of their true share, or less.
+  static constexpr double kScarce = 0.1;
+
   // Runs that are too small mostly fall short, and make up for it by a rare one that is far too high. No
   // interval from their spread would cover the truth. So trial runs, which never count, choose the size.
   static constexpr size_t kTrials = 12;

@@ -45,7 +45,8 @@ void SplitTally::add(const SplitOutcome& outcome) {
 double SplitTally::relative_error() const {
   if (runs < 2 || !(sum > 0)) return INFINITY;
   const auto count = static_cast<double>(runs);
-  return std::sqrt(std::max(count * std::pow(norm / sum, 2) - 1, 0.0) / (count - 1));
+  const double spread = std::sqrt(std::max(count * std::pow(norm / sum, 2) - 1, 0.0) / (count - 1));
+  return std::hypot(spread, 1 / count);
 }
 
 bool SplitTally::gives_estimate() const {

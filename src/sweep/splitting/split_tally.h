@@ -37,7 +37,8 @@ struct SplitTally {
 
   /// Of the run whose number is `finished`.
   void add(const SplitOutcome& outcome);
-  /// One standard error of the runs' mean, over that mean. Infinite if there is no telling.
+  /// One standard error of the runs' mean, over that mean. Infinite if there is no telling. Runs can agree
+  /// and yet all have missed a scarce way of failing, so it allows for one run that was twice as high.
   double relative_error() const;
   /// Whether the runs are enough for an interval.
   bool gives_estimate() const;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "sweep/check/reference_sampler.h"
+#include "sweep/splitting/few_faults.h"
 #include "sweep/splitting/policy.h"
 #include "sweep/splitting/weak_spots.h"
 
@@ -23,6 +24,17 @@ void complete(std::vector<Faults>& shots, const FaultProcess& own, const FaultPr
   }
 }
 
+bool is_worth_decoding_all_pairs(const FaultProcess& all, double heat) {
+  const double tries = Policy::kLeastRuns * Policy::kShotsPerHeat * heat / Policy::kLeastHotChance;
+  return std::pow(all.mechanisms(), 2) / 2 <= std::min(tries, Policy::kMostPairs);
+}
+
+/// Failures of up to so many faults have a far smaller share of the hot ones than of the cold.
+size_t most_scarce_faults(double heat, double cold_chance) {
+  const double faults = std::log(Policy::kScarce * Policy::kLeastHotChance / cold_chance) / std::log(heat);
+  return static_cast<size_t>(std::clamp<double>(faults, 0, Policy::kMostSteps));
+}
+
 }  // namespace
 
 Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
@@ -38,20 +50,37 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
     return;
   }
   const FaultSizes sizes = fault_sizes(space, judge);
-  std::vector<FaultProcess> processes = weak_spots(space, sizes, heat.value_or(1));
-  std::erase_if(processes, [&](const FaultProcess& spot) { return spot.mechanisms() == all->mechanisms(); });
-  processes.push_back(*all);
-  double chance = 0;
-  for (const FaultProcess& process : processes) {
-    parts.push_back({process, find_strata(RareClasses(space, sizes, process), chance, judge, dice)});
-    chance += scouted_chance(parts.back().strata);
+  const auto add_part = [&](size_t place, const FaultProcess& process, size_t known) {
+    Part part{process, find_strata(RareClasses(space, sizes, process), chance, judge, dice), known};
+    chance += scouted_chance(part.strata);
+    parts.insert(parts.begin() + static_cast<ptrdiff_t>(place), std::move(part));
+  };
+  const auto is_spot = [&](const FaultProcess& some) {
+    return some.mechanisms() != 0 && some.mechanisms() != all->mechanisms();
+  };
+  size_t known = 1;  // Fatal faults have a size of their own.
+  if (is_worth_decoding_all_pairs(*all, heat.value_or(1))) {
+    if (const FaultProcess pairs = failing_pairs(space, sizes, judge); is_spot(pairs))
+      add_part(0, pairs, known);
+    known = 2;
+  }
+  for (const FaultProcess& spot : weak_spots(space, sizes, heat.value_or(1))) {
+    if (is_spot(spot)) add_part(parts.size(), spot, known);
+  }
+  add_part(parts.size(), *all, known);
+  if (const size_t most = heat ? most_scarce_faults(*heat, chance) : 0; most > known) {
+    for (const FaultProcess& spot : overtrusted_spots(space, sizes, judge, most, Policy::kLeftOut * chance)) {
+      if (is_spot(spot)) add_part(parts.size() - 1, spot, known);
+    }
   }
   bool can_fail = false;
   for (Part& part : parts) {
     for (Stratum& stratum : part.strata) {
       can_fail |= stratum.ladder.hot_chance > 0;
-      if (const double own = scouted_chance({&stratum, 1}); own > 0)
-        stratum.effort = std::clamp(std::sqrt(own / chance / Policy::kMinorShare), Policy::kLeastEffort, 1.0);
+      const double own = scouted_chance({&stratum, 1});
+      const double share = own > 0 ? own / chance : 1;
+      stratum.ladder.effort = std::clamp(std::sqrt(share / Policy::kMinorShare), Policy::kLeastEffort, 1.0);
+      stratum.ladder.allow_for_fewer_faults(share, part.known);
     }
   }
   if (!can_fail) throw Error("no shots fail however much its noise is raised, so there is nothing to split");
@@ -66,7 +95,7 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
 
 double Splitter::Plan::chance_of(size_t part, const Stratum& stratum, uint32_t size, Judge& judge,
                                  Dice& dice) const {
-  const Population cold = stratum.ladder.descend(size * stratum.effort, judge, dice);
+  const Population cold = stratum.ladder.descend(size, judge, dice);
   if (cold.chance() == 0) return 0;
   std::vector<Faults> shots = cold.shots();
   std::vector<double> weights;
@@ -92,6 +121,11 @@ const Splitter::Plan& Splitter::plan(const std::function<bool()>& gives_up) cons
   if (gives_up()) throw GivenUp();
   if (!plan_) plan_.emplace(source_, tables_, gives_up);
   return *plan_;
+}
+
+std::optional<double> Splitter::rough_chance() const {
+  const std::lock_guard lock(planning_);
+  return plan_ ? std::optional(plan_->chance) : std::nullopt;
 }
 
 std::optional<SplitOutcome> Splitter::run(SplitOrder order, const std::function<bool()>& gives_up) const try {

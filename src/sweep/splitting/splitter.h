@@ -17,12 +17,15 @@ class Splitter {
   /// The estimate depends on nothing but the source and the order. Nothing if `gives_up`, which is asked
   /// often. Throws `Error` if the noise can't be split.
   std::optional<SplitOutcome> run(SplitOrder order, const std::function<bool()>& gives_up) const;
+  /// Good to a factor of about ten. Nothing until a run has got past its scouting.
+  std::optional<double> rough_chance() const;
 
  private:
   /// Some of the faults, and the shots that those alone make fail.
   struct Part {
     splitting::FaultProcess process;
     std::vector<splitting::Stratum> strata;
+    size_t known = 1;  ///< It needn't meet failures of up to so many faults by chance.
   };
   /// It doesn't depend on the source's key, so runs of any seeds are alike.
   struct Plan {
@@ -35,6 +38,7 @@ class Splitter {
     /// Of the weak spots, and then of all faults. A failing shot is counted by the first whose own faults are
     /// enough to make it fail.
     std::vector<Part> parts;
+    double chance = 0;  ///< Of failing, by the scouts.
   };
 
   /// The first call makes it.

@@ -137,6 +137,30 @@ TEST(Splitting, FindsAShortQuietCodeBesideALongNoisyOne) {
   expect_near(split({"", source_of(both), 0.05}).tallies[0], exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
 }
 
+TEST(Splitting, MostRunsMeetAWayWithOneFaultFewerThatMakesHalfTheRate) {
+  using namespace splitting;
+  std::string dem = repetition_code(3, 1e-5);
+  for (int copy = 0; copy < 30; ++copy) dem += repetition_code(5, 1e-4, 2 + 4 * copy);
+  const ShotSource source = source_of(dem);
+  const KernelModel tables(source.device->model);
+  const FaultSpace space(*source.device, source.shot_length);
+  Judge judge(space, tables, source.rule, [] { return false; });
+  Dice dice(source.key, 0);
+  Ladder ladder = Ladder::find({.heated = {{std::make_shared<const FaultProcess>(space)}}}, judge, dice);
+  ASSERT_EQ(ladder.fewest_faults, 3);
+  ladder.allow_for_fewer_faults(1, 1);
+  int met = 0;
+  for (int run = 0; run < 6; ++run)
+    met += std::ranges::count(ladder.descend(1, judge, dice).shots(), 2, &Faults::size) != 0;
+  EXPECT_GE(met, 4);
+}
+
+TEST(Splitting, RefusesNoiseSoLowThatOneFaultFewerCouldHide) {
+  EXPECT_THAT(
+      split({"", source_of(surface_code_dem({.distance = 9, .p_bulk = 1e-9, .p_seam = 1e-9})), 0.1}).failures,
+      testing::ElementsAre(testing::HasSubstr("could miss a few sets")));
+}
+
 TEST(Splitting, RefusesTooManyKindsOfRareFault) {
   std::string dem = "error(0.01) D0\n";
   for (const int i : {6, 9}) {

@@ -16,7 +16,6 @@ struct Stratum {
 
   Ladder ladder;
   double weight = 1;  ///< If it has no rare faults but the pinned ones.
-  double effort = 1;  ///< Its share of a run's size.
 };
 
 /// They are disjoint, and the shots that they leave out, failing or not, are at most `Policy::kLeftOut` of
