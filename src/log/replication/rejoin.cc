@@ -12,6 +12,10 @@ constexpr int kIncarnationBits = 20;
 constexpr uint32_t kMostUnanswered = 20;
 /// About 10 s. The source may have gone back since it answered.
 constexpr uint32_t kRetriesPerRequestWhileCopying = 64;
+// A node that returns asks about its streams in turns, a retry apart, for up to 2 s. A busy peer takes long
+// to get over hundreds of questions at once. See journal/returns.md.
+constexpr size_t kStreamsPerTurn = 48;
+constexpr size_t kMostTurns = 13;
 
 bool is_blank(const Summary& summary) {
   return summary.accepted == Epoch{} && summary.end.index == 0 &&
@@ -28,7 +32,9 @@ bool outlasts(const Summary& one, const Summary& other) {
 void Rejoin::begin(Replica& replica) {
   attempts_.erase(replica.id);
   if (replica.standing == Standing::kVoter || !replica.votes.placement.has(options_.self)) return;
-  ask_afresh(replica, attempts_[replica.id]);
+  if (attempts_.empty()) also_rejoining_.clear();
+  const auto turn = static_cast<uint32_t>(attempts_.size() / kStreamsPerTurn % kMostTurns);
+  ask_afresh(replica, attempts_[replica.id] = {.retries_until_its_turn = turn});
   advance(replica);
 }
 
@@ -80,6 +86,7 @@ uint64_t Rejoin::fresh_nonce() { return checksum({}, checksum({}, options_.run) 
 void Rejoin::retry(Replica& replica) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end()) return;
+  if (uint32_t& left = attempt->second.retries_until_its_turn; left != 0) left--;
   // While it copies what voters have named, later answers would only move its goal, and crowd out the copies.
   const bool asks = !std::exchange(attempt->second.is_copying, false) ||
                     ++attempt->second.quiet_retries % kRetriesPerRequestWhileCopying == 0;
@@ -101,7 +108,17 @@ void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
     attempt.unanswered[node] += has_answered(node) ? 0 : 1;
 }
 
+bool Rejoin::can_be_spared(const Replica& replica) const {
+  const Placement& placement = replica.votes.placement;
+  const size_t voters = std::ranges::count_if(placement.replicas, [&](NodeId node) {
+    return node != options_.self && !peers_.is_absent(node) && !also_rejoining_.contains(node);
+  });
+  return replica.standing == Standing::kRestarted && placement.moving_to.empty() &&
+         2 * voters > placement.replicas.size() + 2;
+}
+
 void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
+  if (attempt.retries_until_its_turn != 0 && can_be_spared(replica)) return;
   for (const NodeId node : witnesses(replica, attempt)) {
     if (node == options_.self || peers_.is_absent(node)) continue;
     peers_.send(node,
@@ -139,6 +156,7 @@ void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& 
   if (response.summary.incarnations.of(from) < replica.votes.incarnations.of(from))
     peers_.send(from, Gossip{replica.id, replica.summary(), UINT32_MAX});
   attempt->second.responses[from] = response;
+  if (response.summary.standing != Standing::kVoter) also_rejoining_.insert(from);
   if (response.known_old && attempt->second.incarnation == 0) attempt->second.old_disks.insert(from);
   attempt->second.answered.insert(from);
   attempt->second.lately_answered.push_back(from);

@@ -74,7 +74,8 @@ class Rejoin {
     bool is_copying =
         false;  ///< Voters' answers have sufficed since the last retry, and it lacks only entries.
     uint32_t quiet_retries = 0;
-    std::set<NodeId> old_disks;  ///< Those that said so before it took an incarnation.
+    uint32_t retries_until_its_turn = 0;  ///< Until then it asks only if its stream can't spare it.
+    std::set<NodeId> old_disks;           ///< Those that said so before it took an incarnation.
     bool accepts_losses = false;
     std::vector<NodeId> former_holders;  ///< The operator's order named them, and they are heard too.
     // The replica's, before it asked under this nonce.
@@ -104,6 +105,8 @@ class Rejoin {
   static std::vector<NodeId> witnesses(const Replica& replica, const Attempt& attempt);
   void count_unanswered(const Replica& replica, Attempt& attempt) const;
   Tally tally(const Replica& replica, const Attempt& attempt) const;
+  /// Whether the other replicas seem to have a quorum of voters, even if one more fails.
+  bool can_be_spared(const Replica& replica) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
   bool has_enough_voters(const Replica& replica, const Attempt& attempt) const;
@@ -134,6 +137,7 @@ class Rejoin {
   Repair& repair_;
   std::map<StreamId, Attempt> attempts_;
   std::set<StreamId> on_disks_word_;  ///< Voters that didn't have enough other voters to go by.
+  std::set<NodeId> also_rejoining_;   ///< Have answered without a vote, since there was last no attempt.
   uint64_t nonces_ = 0;
   bool catalog_is_current_ = false;
 };

@@ -250,5 +250,51 @@ TEST_F(MoveTest, DoesNotEndBeforeTheCursorHasMoved) {
   EXPECT_GT(world.counters["coordinator for a consumer"], 0U);
 }
 
+/// Five nodes with hundreds of streams at rest.
+class RejoinOfMany : public Scenario {
+ protected:
+  RejoinOfMany() : Scenario(5, {0, 1, 2, 3, 4}, {}) {
+    for (int i = 0; i < 600; ++i) streams.push_back(cluster.create_stream({0, 1, 2, 3, 4}));
+    world.run_for(3s);
+  }
+
+  void restart(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) nodes[id].crash();
+    world.run_for(2s);
+    for (const NodeId id : ids) nodes[id].start();
+  }
+  size_t votes_of(NodeId node) {
+    return std::ranges::count_if(streams,
+                                 [&](StreamId id) { return !nodes[node].service->view(id)->catching_up; });
+  }
+
+  std::vector<StreamId> streams;
+};
+
+TEST_F(RejoinOfMany, ANodeThatCanBeSparedAsksAboutAFewStreamsAtATime) {
+  restart({4});
+  size_t votes = 0;
+  for (int step = 0; step < 23; ++step) {
+    world.run_for(100ms);
+    const size_t before = std::exchange(votes, votes_of(4));
+    EXPECT_LE(votes - before, 100U);
+  }
+  EXPECT_EQ(votes, streams.size());
+}
+
+TEST_F(RejoinOfMany, ItAsksAboutAllAtOnceIfAnotherIsAway) {
+  nodes[3].crash();
+  restart({4});
+  world.run_for(FailureDetector::Policy::kAbsentAfter + 400ms);
+  EXPECT_EQ(votes_of(4), streams.size());
+}
+
+TEST_F(RejoinOfMany, ItAsksAboutAllAtOnceIfAnotherRejoinsToo) {
+  restart({3, 4});
+  world.run_for(600ms);
+  EXPECT_EQ(votes_of(3), streams.size());
+  EXPECT_EQ(votes_of(4), streams.size());
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim
