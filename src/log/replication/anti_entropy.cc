@@ -130,9 +130,15 @@ void AntiEntropy::on_peer_return(NodeId node) {
   for (const auto& [stream, replica] : store_.replicas()) {
     if (!replica.votes.placement.has(node)) continue;
     Watch& watch = *watches_.at(stream);
+    const Time now = host_.now();
+    if (is_calm(replica, watch, now)) {
+      watch.last_gossip =
+          now;  // So it speaks at its own phase. All are overdue, and would speak in one turn.
+    } else if (!contains(watch.agreeing, node)) {
+      wake(watch, now + kInterval);
+    }
     watch.idle_asks = 0;
-    watch.watchful_until = host_.now() + kWatchfulFor;
-    if (!contains(watch.agreeing, node)) wake(watch, host_.now() + kInterval);
+    watch.watchful_until = now + kWatchfulFor;
   }
 }
 

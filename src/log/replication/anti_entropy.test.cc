@@ -102,6 +102,35 @@ TEST_P(SteadyStream, KeepsUpAReplicaThatItsOwnersCeaseToReach) {
 
 INSTANTIATE_TEST_SUITE_P(Gaps, SteadyStream, testing::Values(20, 200, 1000));
 
+using ManySteadyStreams = Scenario;
+
+TEST_F(ManySteadyStreams, DoNotAllSpeakAtOnceWhenAPeerReturns) {
+  constexpr size_t kStreams = 100;
+  std::deque<Producer> producers;
+  for (size_t i = 0; i < kStreams; ++i)
+    ASSERT_TRUE(producers.emplace_back(cluster, cluster.create_stream({0, 1, 2})).reaches(State::kOpen));
+  const auto most_messages_in = [&](Duration span) {
+    uint64_t most = 0;
+    for (; span > 0ms; span -= 100ms) {
+      const uint64_t before = cluster.peer_messages;
+      for (Producer& each : producers) EXPECT_FALSE(each.offer(1));
+      world.run_for(100ms);
+      most = std::max(most, cluster.peer_messages - before);
+    }
+    return most;
+  };
+  std::deque<Consumer> consumers;
+  for (const auto& [id, placement] : cluster.catalog)
+    ASSERT_TRUE(consumers.emplace_back(cluster, id).saves());
+  world.cuts = {{2, 0}, {0, 2}, {2, 1}, {1, 2}};
+  most_messages_in(9s);
+  world.cuts.clear();
+  const uint64_t most = most_messages_in(2s);
+  fmt::print("at most {} messages in 100 ms\n", most);
+  EXPECT_GT(most, kStreams / 2);
+  EXPECT_LT(most, 2 * kStreams);
+}
+
 struct Newcomer : Scenario {
   Newcomer() : Scenario(4) {}
 };
