@@ -109,7 +109,10 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
   const PlannedRun planned(job, run, reader());
   RunCounts counts;
   if (run.state == RunState::kRunning) {
-    counts.gather(cluster_.client(), catalog_.members, run.tag, /*is_a_glance=*/outlook != nullptr);
+    const auto quorums =
+        EnoughSightings::quorums(run.stream_count(), cluster_.cluster().replicas, catalog_.members.size());
+    counts.gather(cluster_.client(), catalog_.members, run.tag,
+                  outlook != nullptr ? EnoughSightings{} : quorums);
     // If it has ended meanwhile, its streams may have gone.
     const JobRecord later = find(job.id);
     if (const JobRun* same = later.run(run.tag); same != nullptr && same->has_ended())

@@ -15,8 +15,6 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kGatherTimeout = std::chrono::seconds(5);
 constexpr Duration kGlanceTimeout = std::chrono::seconds(1);
 
-using Sightings = std::map<NodeId, std::vector<StreamSighting>>;
-
 std::pair<bool, Round> reach_of(const StreamSighting& stream) { return {stream.cursor.done, stream.round}; }
 
 bool has_reached(const RunCounts& counts, const StreamSighting& stream) {
@@ -174,19 +172,32 @@ SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, 
 
 }  // namespace
 
+EnoughSightings EnoughSightings::quorums(size_t streams, size_t replicas, size_t nodes) {
+  return {streams, majority_of(replicas == 0 ? nodes : std::min(replicas, nodes))};
+}
+
+bool EnoughSightings::are(const Sightings& told) const {
+  std::map<uint32_t, size_t> holders;
+  for (const StreamSighting& stream : told | std::views::values | std::views::join) ++holders[stream.index];
+  return holders.size() >= streams &&
+         std::ranges::all_of(holders, [&](const auto& stream) { return stream.second >= copies; });
+}
+
 void RunCounts::add(const StreamSighting& stream) {
   const auto [kept, is_new] = streams.try_emplace(stream.index, stream);
   if (reach_of(stream) >= reach_of(kept->second)) kept->second = stream;
 }
 
 std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                                   RunTag run, bool is_a_glance) {
+                                   RunTag run, const EnoughSightings& enough) {
   using Detail = StreamSighting::Detail;
   Sightings told;
   std::string failure;
   const auto ask_how_far = [&](Duration timeout) {
+    std::map<NodeId, Member> unheard = nodes;
+    std::erase_if(unheard, [&](const auto& node) { return told.contains(node.first); });
     for (auto& [node, answer] :
-         client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, Detail::kDone, true}), timeout)) {
+         client.ask_all<JobSurvey>(unheard, JobRequest(SurveyJobs{run, Detail::kDone, true}), timeout)) {
       if (!answer.reply) {
         failure = answer.failure;
         continue;
@@ -195,8 +206,8 @@ std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<N
       progress.merge(answer.reply->progress[run]);
     }
   };
-  if (is_a_glance) ask_how_far(kGlanceTimeout);
-  if (told.size() < majority_of(nodes.size())) ask_how_far(kGatherTimeout);
+  ask_how_far(kGlanceTimeout);
+  if (told.size() < majority_of(nodes.size()) || !enough.are(told)) ask_how_far(kGatherTimeout);
 
   // Each turn but the last drops a node.
   for (RunCounts whole; told.size() >= majority_of(nodes.size());) {

@@ -6,6 +6,18 @@
 
 namespace seamgrid {
 
+using Sightings = std::map<NodeId, std::vector<StreamSighting>>;
+
+/// What the prompt nodes must have told of a run, for silent ones to be passed over. By default, nothing.
+struct EnoughSightings {
+  size_t streams = 0;
+  size_t copies = 0;  ///< Of each.
+
+  /// A majority of each stream's replicas, and so its last saved cursor. `replicas` is the cluster file's.
+  static EnoughSightings quorums(size_t streams, size_t replicas, size_t nodes);
+  bool are(const Sightings& told) const;
+};
+
 /// What the nodes hold of one run. Each stream and point has one count, the furthest that any node has, so
 /// nothing is added twice however many nodes say it.
 struct RunCounts {
@@ -14,10 +26,10 @@ struct RunCounts {
 
   void add(const StreamSighting& stream);
   /// Asks all nodes how far their cursors are, and then one node for each whole cursor. Returns those that
-  /// answered. Throws `Unavailable` unless they are a majority. If it `is_a_glance`, it hardly waits for the
-  /// rest.
+  /// answered. Throws `Unavailable` unless they are a majority. Once it has `enough`, it hardly waits for
+  /// the rest.
   std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                          bool is_a_glance = false);
+                          const EnoughSightings& enough);
   /// The tallies of the run's streams, by point. If `progress` has more, a stream is away or deleted, and
   /// that is given.
   std::vector<Tally> logged_tallies(const PlannedRun& run) const;

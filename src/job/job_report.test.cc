@@ -77,5 +77,19 @@ TEST_F(ExtendedJob, KeepsWhatALaterResultHasOfAFullerOneThatIsLost) {
   EXPECT_EQ(shots_after(2), 9020U);
 }
 
+TEST(EnoughSightings, NeedAMajorityOfTheReplicasOfEveryStream) {
+  const StreamSighting first{.index = 0};
+  const StreamSighting second{.index = 1};
+  const auto enough = EnoughSightings::quorums(2, 3, 9);
+  Sightings told{{0, {first}}, {1, {first}}, {6, {}}, {7, {}}, {8, {}}};
+  EXPECT_FALSE(enough.are(told));
+  told[3] = {second};
+  EXPECT_FALSE(enough.are(told));
+  EXPECT_TRUE(EnoughSightings{}.are(told));
+  told[4] = {second};
+  EXPECT_TRUE(enough.are(told));
+  EXPECT_FALSE(EnoughSightings::quorums(2, 0, 9).are(told));
+}
+
 }  // namespace
 }  // namespace seamgrid

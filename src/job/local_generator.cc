@@ -55,7 +55,8 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   std::unique_ptr<Files> open_models() override { return std::make_unique<Directory>(data_dir_ / "models"); }
 
   std::set<NodeId> gather(RunCounts& counts, const std::map<NodeId, Member>& nodes, RunTag run) override {
-    return counts.gather(control_, nodes, run);
+    return counts.gather(control_, nodes, run,
+                         EnoughSightings::quorums(counts.streams.size(), cluster_.replicas, nodes.size()));
   }
   Catalog read_catalog() override {
     return control_.ask<Catalog>(cluster_.node(self_), CatalogChange(NoChange{}), LeadPolicy::kChangeTimeout);

@@ -24,4 +24,4 @@ def fetch_s(out):
 usual_s = min(fetch_s("first"), fetch_s("second"))
 lab.signal(2, signal.SIGKILL if CONTROL else signal.SIGSTOP)
 time.sleep(5)
-assert (silent_s := fetch_s("third")) < usual_s + 3, (usual_s, silent_s)
+assert (silent_s := fetch_s("third")) < usual_s + 1, (usual_s, silent_s)
