@@ -121,3 +121,8 @@ These hosts were a little calmer than the last, so the gain isn't all the rules'
 
 Question: a fit of those runs says that the machines' network costs 27 µs a packet, and little by the byte. Which way of taking fewer turns cuts packets and CPU, and at what lag?
 Loopback has no such cost. One cell of five machines can show it, with a build that changes its way every 5 s.
+
+## With a gentler return
+
+Question: half of the 69 misses came from the first two seconds of the rack's return, and most others followed the shunning of a fourth machine. Both are mended in the simulator, as is the long gap.
+Do 25 machines hold now? Both causes need several busy cells.
