@@ -95,7 +95,9 @@ def watch(
     cluster_file: Path, directory: Path, *, seed: int, seconds: float, workload: Path, scale: float
 ) -> Path:
     """Records traffic on a cluster that someone else harms, and replaces a client now and then."""
-    traffic, rng = Traffic(cluster_file, directory, seed, rich_jobs=True), random.Random(seed)
+    # It can't tell when the cluster is whole, so one job must last throughout.
+    traffic = Traffic(cluster_file, directory, seed, rich_jobs=True, job_length=max(1, int(seconds / 15)))
+    rng = random.Random(seed)
     with _flowing(traffic, workload, scale):
         print("The traffic flows.", flush=True)
         end = time.monotonic() + seconds

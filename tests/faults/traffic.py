@@ -42,6 +42,7 @@ class Traffic:
         job_timeout_s: float = TIMEOUT_S,
         *,
         rich_jobs: bool = False,
+        job_length: int = 1,
     ) -> None:
         self._job_timeout_s = job_timeout_s
         self.folder = directory / "record"
@@ -53,7 +54,7 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
-        self._jobs = JobLoad(cluster_file, directory, seed, self.note, is_rich=rich_jobs)
+        self._jobs = JobLoad(cluster_file, directory, seed, self.note, is_rich=rich_jobs, length=job_length)
         draw_samples(self.folder, seed)
         draw_measurements(self.folder, seed)
 
