@@ -39,6 +39,14 @@ struct stat status_of(const Fd& file, const Path& path) {
   return status;
 }
 
+/// It asks for no times. Once they are read, Linux stamps the next write finely, and so logs the inode again.
+bool is_removed(const Fd& file, const Path& path) {
+  struct statx status {};
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_NLINK, &status) != 0)
+    throw_errno("can't examine " + path.string());
+  return status.stx_nlink == 0;
+}
+
 /// Where a link leads, whether or not anything is there.
 Path behind_links(Path path) {
   constexpr int kMostLinks = 40;
@@ -271,7 +279,8 @@ void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset,
 }
 
 void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& stalls) {
-  const Path path = path_of(location.segment);
+  if (location.offset == 0) current_path_ = path_of(location.segment);
+  const Path& path = current_path_;
   if (location.offset == 0 || lacks_reserve_) fill_reserve();
   if (location.offset == 0) {
     put_back_removed();
@@ -302,7 +311,7 @@ void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& s
   stalls.step("writing");
   sync_data(current_, path);
   stalls.step("syncing");
-  if (status_of(current_, path).st_nlink == 0) put_back_removed();
+  if (is_removed(current_, path)) put_back_removed();
 }
 
 void SegmentFiles::put_back_removed() {

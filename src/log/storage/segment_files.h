@@ -68,6 +68,7 @@ class SegmentFiles {
   mutable std::mutex mutex_;  ///< For `files_`. No system call is made under it.
   std::map<uint64_t, std::shared_ptr<const Fd>> files_;
   uint64_t current_segment_ = 0;
+  Path current_path_;
   Fd current_;
   size_t reserved_ = 0;
   std::atomic<bool> is_freeing_ = false;
