@@ -34,6 +34,7 @@ Only then are they `catching_up`. Under load `status` therefore takes 0.1 s more
 | Compare the reports once | Under load, almost every node would be `catching_up`. |
 
 Cursors aren't compared. One that a node has missed reaches it by gossip within seconds, and its loss only repeats corrections. A node of an earlier release is taken at its word.
+So is each node in its own `/metrics`. And while another replica is unhealthy, a tail that only one healthy node shows isn't owed until it is committed: it may as well have been refused, and would then be owed for good.
 
 ## Wrong guesses
 
