@@ -172,3 +172,8 @@ Nothing was wrong, missing or refused. Servers took 10 cores, and generators 2.8
 - The second run's misses are one spell of 8 s with three machines left, in which the bare probes found no majority either.
 - The third came close. As the two machines returned, a host took half of a survivor, and 157 streams were late.
 - With no fault, in one run of 45 s each, twice the night had a lag of 12 / 29 ms, and 6 streams missed. Three times the night fell behind, with refusals.
+
+## After the last changes to shunning and to turns
+
+Question: a busy cell now tries a smaller share before it empties a machine, a returned machine has no probation, and nodes take longer turns. Does the first target still hold?
+It is stated for separate machines, whose stalls one host doesn't have.
