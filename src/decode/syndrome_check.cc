@@ -152,6 +152,13 @@ void flip_observables(const Model& model, Round shot_length, Round first, Rounds
   for (size_t r = 0; r < corrections.rounds(); r++) {
     if (corrections[r].empty()) continue;
     const RoundKind& kind = model.kind(first + r, shot_length);
+    if (model.observables(0).size() == 1) {
+      // Without a branch, the edges' cache misses overlap.
+      uint64_t flips = 0;
+      for (const EdgeIndex e : corrections[r]) flips ^= model.observables(kind.edges[e].observables)[0];
+      observables[0] ^= flips;
+      continue;
+    }
     for (const EdgeIndex e : corrections[r])
       flip_observable_set(model, kind.edges[e].observables, observables);
   }

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -28,8 +29,8 @@ class LocalLine final : public Line {
   }
 
   std::optional<Refusal> wait_for_room(Duration /*timeout*/) override {
-    const std::lock_guard lock(mutex_);
     if (unread_bytes_ < kMostUnreadBytes) return std::nullopt;
+    const std::lock_guard lock(mutex_);
     return Refusal{end_, fmt::format("unread bytes of a device in process ({})", kMostUnreadBytes),
                    std::chrono::milliseconds(10)};
   }
@@ -56,6 +57,8 @@ class LocalLine final : public Line {
   }
 
   std::optional<CorrectionBatch> read() override {
+    if (is_dry_ && unread_bytes_ == 0 && !is_closed_) return std::nullopt;
+    is_dry_ = false;
     while (corrected_.empty()) {
       std::optional<pool::Job> job = cutter_.next(kJobRounds);
       if (job) {
@@ -64,6 +67,7 @@ class LocalLine final : public Line {
         carried_ = std::move(outcome.carried_out);
         std::ranges::move(outcome.batches, std::back_inserter(corrected_));
       } else if (!feed_cutter()) {
+        is_dry_ = true;
         return std::nullopt;
       }
     }
@@ -91,11 +95,11 @@ class LocalLine final : public Line {
   const Rule rule_;
   const std::function<void()> on_readable_;
 
-  std::mutex mutex_;  ///< Guards these four.
+  std::mutex mutex_;  ///< Guards changes to these four.
   std::deque<std::pair<RoundBatch, std::shared_ptr<const KernelModel>>> unread_;
-  size_t unread_bytes_ = 0;
+  std::atomic<size_t> unread_bytes_ = 0;
   Round end_ = 0;
-  bool is_closed_ = false;
+  std::atomic<bool> is_closed_ = false;
 
   // The reader's.
   pool::JobCutter cutter_;
@@ -103,6 +107,7 @@ class LocalLine final : public Line {
   pool::Corrector corrector_;
   std::vector<EdgeIndex> carried_;
   std::deque<CorrectionBatch> corrected_;
+  bool is_dry_ = false;  ///< The last `read` gave nothing.
   bool is_finished_ = false;
 };
 

@@ -1,7 +1,6 @@
 #include "device/tape.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/error.h"
 #include "base/scratch.h"
@@ -15,14 +14,22 @@ Tape::Tape(uint32_t lookback, ByteView recent, uint64_t held)
 }
 
 void Tape::append(ByteView measurements) {
+  constexpr size_t kFetchAhead = 1024;
   const size_t whole_words = measurements.size() / 64;
   packed_.resize(whole_words + 1);
   const std::span packed(reinterpret_cast<uint8_t*>(packed_.data()), 8 * packed_.size());
-  std::array<uint8_t, 64> rest{};  // `pack_bits` would take these one by one.
-  std::ranges::copy(measurements.subspan(64 * whole_words), rest.begin());
+  // The next piece often follows this one, and a round is too short for `pack_bits` to fetch ahead.
+  for (size_t at = 0; at < std::min(measurements.size(), kFetchAhead); at += 64)
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(  // NOLINT(performance-no-int-to-ptr): it may be unmapped.
+            reinterpret_cast<uintptr_t>(measurements.data()) + measurements.size() + kFetchAhead + at));
+  // The last word overlaps the one before, since `pack_bits` is quickest with whole ones.
+  const ByteView last = measurements.last(std::min<size_t>(measurements.size(), 64));
+  packed_.back() = 0;
   if (!pack_bits(measurements.first(64 * whole_words), 0, packed.first(8 * whole_words)) ||
-      !pack_bits(rest, 0, packed.last(8)))
+      !pack_bits(last, 0, packed.last(8)))
     throw Error("measurements must be 0 or 1, a byte each; are they bit-packed?");
+  if (whole_words != 0) packed_.back() = packed_.back() >> 1 >> (63 - measurements.size() % 64);
 
   if (const size_t dead = (cursor_ - lookback_) / 8 - 8; dead >= 4096 && dead >= end_ / 16) {
     std::memmove(bytes_.data(), &bytes_[dead], end_ / 8 + 1 - dead);
