@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <map>
+#include <utility>
 
 #include "decode/ensemble/policy.h"
 #include "decode/interruption.h"
@@ -16,14 +17,8 @@ class FactsBuilder {
   FactsBuilder(const Graph& graph, const Slab& slab, int64_t round, RoundFacts& facts)
       : graph_(graph), slab_(slab), round_(round), facts_(facts) {}
 
-  void build() {
-    for (EdgeIndex e = 0; e < own_.first_absent(); e++) {
-      for_each_partner(round_, e, [&](const RoundFacts::Partner& partner, const Edge& its) {
-        (its.part == Part::kHeralds ? facts_.heralds : facts_.partners).items.push_back(partner);
-      });
-      facts_.partners.end_list();
-      facts_.heralds.end_list();
-    }
+  [[gnu::flatten]] void build() {
+    add_partners();
     add_offers();
     add_nearby();
     add_places();
@@ -39,43 +34,61 @@ class FactsBuilder {
     return tables_.round(slab_.begin + round, slab_.shot_length);
   }
 
-  /// Heralds that back the edge are among them.
-  void for_each_partner(int64_t round, EdgeIndex e, const auto& visit) const {
-    const Edge& edge = kinds_[round].edges[e];
-    if (edge.part == Part::kHeralds || !kinds_.is_inner(round, e)) return;
-    for (const Backer& backer : kinds_[round].backers_of(e)) {
-      const int64_t other = round + backer.round_offset;
-      if (!kinds_.is_inner(other, backer.edge) || (other == round && backer.edge == e)) continue;
-      const Edge& its = kinds_[other].edges[backer.edge];
-      const int offer = backer.offer;
-      if (its.part == Part::kHeralds) {
-        visit({backer.edge, backer.round_offset, offer}, its);
-        continue;
+  void add_partners() {
+    const int64_t first = std::max<int64_t>(round_ - reach_, 0);
+    facts_.partners.items.reserve(own_.backers.size());
+    // By nearby edge. Its backers are sorted, and this round's edges ask for themselves in that order.
+    std::vector<uint32_t> passed(kinds_.first_edge(std::min(round_ + reach_ + 1, kinds_.rounds())) -
+                                 kinds_.first_edge(first));
+    for (EdgeIndex e = 0; e < own_.first_absent();
+         e++, facts_.partners.end_list(), facts_.heralds.end_list()) {
+      const Edge& edge = own_.edges[e];
+      if (edge.part == Part::kHeralds || !kinds_.is_inner(round_, e)) continue;
+      for (const Backer& backer : own_.backers_of(e)) {
+        const int64_t other = round_ + backer.round_offset;
+        if (!kinds_.is_inner(other, backer.edge) || (other == round_ && backer.edge == e) ||
+            backer.edge >= kinds_[other].first_absent())
+          continue;
+        const Edge& its = kinds_[other].edges[backer.edge];
+        const int offer = backer.offer;
+        if (its.part == Part::kHeralds) {
+          facts_.heralds.items.push_back({backer.edge, backer.round_offset, offer});
+          continue;
+        }
+        const auto backs = kinds_[other].backers_of(backer.edge);
+        const std::pair own(-backer.round_offset, e);
+        uint32_t& at = passed[kinds_.first_edge(other) - kinds_.first_edge(first) + backer.edge];
+        for (; at < backs.size(); at++) {
+          const std::pair place(+backs[at].round_offset, backs[at].edge);
+          if (place > own) break;
+          if (place == own)
+            facts_.partners.items.push_back(
+                {backer.edge, backer.round_offset, edge.weight + its.weight + offer + backs[at].offer});
+        }
       }
-      const auto place_of = [](const Backer& b) { return std::pair(+b.round_offset, b.edge); };
-      for (const Backer& back : std::ranges::equal_range(kinds_[other].backers_of(backer.edge),
-                                                         std::pair(-backer.round_offset, e), {}, place_of))
-        visit({backer.edge, backer.round_offset, edge.weight + its.weight + offer + back.offer}, its);
     }
   }
 
   void add_offers() {
-    const int64_t reach = graph_.model.model().backer_reach();
-    Buckets<RoundFacts::Offer> offers(own_.first_absent(), [&](const auto& add) {
-      for (int64_t r = std::max<int64_t>(round_ - reach, 0); r <= round_ + reach && r < kinds_.rounds();
-           r++) {
-        for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
-          const Part part = kinds_[r].edges[e].part;
-          if (!lattice_.has(part) || !kinds_.is_inner(r, e)) continue;
-          const uint32_t slot = lattice_.slot(r, e) - lattice_.first_slot(round_);
-          if (r == round_) add(e, {slot, 0});
-          for (const Backer& backer : kinds_[r].backers_of(e)) {
-            if (r + backer.round_offset == round_ &&
-                (graph_.guides[index_of(part)] & bit_of(own_.edges[backer.edge].part)) != 0)
-              add(backer.edge, {slot, static_cast<Weight>(backer.offer)});
-          }
+    std::vector<std::pair<EdgeIndex, RoundFacts::Offer>> found;
+    found.reserve(own_.first_absent() + own_.backers.size());
+    for (int64_t r = std::max<int64_t>(round_ - reach_, 0); r <= round_ + reach_ && r < kinds_.rounds();
+         r++) {
+      const RoundKind& kind = kinds_[r];
+      for (EdgeIndex e = 0; e < kind.first_absent(); e++) {
+        const Part part = kind.edges[e].part;
+        if (!lattice_.has(part) || !kinds_.is_inner(r, e)) continue;
+        const uint32_t slot = lattice_.slot(r, e) - lattice_.first_slot(round_);
+        if (r == round_) found.push_back({e, {slot, 0}});
+        for (const Backer& backer : kind.backers_of(e)) {
+          if (r + backer.round_offset == round_ &&
+              (graph_.guides[index_of(part)] & bit_of(own_.edges[backer.edge].part)) != 0)
+            found.push_back({backer.edge, {slot, static_cast<Weight>(backer.offer)}});
         }
       }
+    }
+    Buckets<RoundFacts::Offer> offers(own_.first_absent(), [&](const auto& add) {
+      for (const auto& [edge, offer] : found) add(edge, offer);
     });
     facts_.offers = {std::move(offers.items), std::move(offers.starts)};
   }
@@ -86,23 +99,32 @@ class FactsBuilder {
   }
 
   void add_nearby() {
-    std::vector<std::vector<RoundFacts::Nearby>> lists(own_.detectors);
-    for (int64_t r = std::max<int64_t>(round_ - 1, 0); r <= round_; r++) {
-      for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
-        for_each_end(r, kinds_[r].edges[e], [&](int64_t its_round, DetectorIndex end) {
-          if (its_round != round_) return;
-          for_each_partner(r, e, [&](const RoundFacts::Partner& partner, const Edge& its) {
-            if (!lattice_.has(its.part)) return;
-            for_each_end(r + partner.round, its,
-                         [&](int64_t round, DetectorIndex far) { lists[end].push_back(nearby(round, far)); });
+    using Partners = std::pair<int64_t, std::span<const RoundFacts::Partner>>;  // With their edge's round.
+    const Buckets<Partners> around(own_.detectors, [&](const auto& add) {
+      for (int64_t r = std::max<int64_t>(round_ - 1, 0); r <= round_; r++) {
+        const RoundFacts& its = r == round_ ? facts_ : *graph_.facts[r];
+        for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
+          for_each_end(r, kinds_[r].edges[e], [&](int64_t its_round, DetectorIndex end) {
+            if (its_round == round_) add(end, {r, its.partners[e]});
           });
-        });
+        }
       }
-    }
+    });
+    const uint32_t first = kinds_.first_detector(std::max<int64_t>(round_ - 1 - reach_, 0));
+    std::vector<DetectorIndex> last_listed_for(
+        kinds_.first_detector(std::min(round_ + reach_ + 2, kinds_.rounds())) - first, own_.detectors);
     for (DetectorIndex d = 0; d < own_.detectors; d++, facts_.nearby.end_list()) {
-      if (lattice_.has(own_.part_of(d))) lists[d].push_back(nearby(round_, d));
-      std::ranges::sort(lists[d]);
-      std::ranges::unique_copy(lists[d], std::back_inserter(facts_.nearby.items));
+      const auto list = [&](int64_t round, DetectorIndex far) {
+        if (std::exchange(last_listed_for[kinds_.first_detector(round) - first + far], d) != d)
+          facts_.nearby.items.push_back(nearby(round, far));
+      };
+      if (lattice_.has(own_.part_of(d))) list(round_, d);
+      for (const auto& [r, partners] : around[d]) {
+        for (const RoundFacts::Partner& partner : partners) {
+          const Edge& its = kinds_[r + partner.round].edges[partner.edge];
+          if (lattice_.has(its.part)) for_each_end(r + partner.round, its, list);
+        }
+      }
     }
   }
 
@@ -150,6 +172,7 @@ class FactsBuilder {
   RoundFacts& facts_;
   const SlabKinds& kinds_ = graph_.kinds;
   const Lattice& lattice_ = graph_.lattice;
+  const int64_t reach_ = graph_.model.model().backer_reach();
   const RoundKind& own_ = kinds_[round_];
   const kernel::Tables& tables_ = graph_.model.kernel_tables();
 };

@@ -46,11 +46,13 @@ class FlippingSets {
 
 }  // namespace
 
-void Lattice::for_each_edge(const auto& visit) const {
-  for (int64_t r = 0; r < kinds_.rounds(); r++) {
+void Lattice::for_each_run(const auto& visit) const {
+  for (int64_t r = 0, end = 0; r < kinds_.rounds(); r = end) {
+    end++;
+    while (pitch != 1 && end < kinds_.rounds() && round_slots_[end] == round_slots_[r]) end++;
     for (EdgeIndex e = 0; e < kinds_[r].first_absent(); e++) {
       const Edge& edge = kinds_[r].edges[e];
-      if (has(edge.part) && kinds_.is_inner(r, e)) visit(r, e, edge);
+      if (has(edge.part) && kinds_.is_inner(r, e)) visit(r, end, e, edge);
     }
   }
 }
@@ -62,8 +64,9 @@ Lattice::Lattice(const Model& model, const SlabKinds& kinds, InstructionSet inst
   weights.assign(columns.size() * pitch + 2 * kWidth, kNoEdge);
   for (const HalfPass& pass : last_half_passes(model.parts())) {
     if (!has(pass.part)) continue;
-    for_each_edge([&](int64_t r, EdgeIndex e, const Edge& edge) {
-      if (edge.part == pass.part) weights[slot(r, e)] = kinds_[r].start_weight(e, pass.guides);
+    for_each_run([&](int64_t r, int64_t end, EdgeIndex e, const Edge& edge) {
+      if (edge.part == pass.part)
+        std::fill_n(&weights[slot(r, e)], end - r, kinds_[r].start_weight(e, pass.guides));
     });
   }
   find_sides(model);
@@ -140,7 +143,7 @@ void Lattice::unfold() {
   pitch = 1;
   boundary = first_cell(kinds_.rounds());
   columns.assign(kinds_.first_edge(kinds_.rounds()), {boundary, boundary});
-  for_each_edge([&](int64_t r, EdgeIndex e, const Edge& edge) {
+  for_each_run([&](int64_t r, int64_t, EdgeIndex e, const Edge& edge) {
     Column& column = columns[slot(r, e) - kWidth];
     column.from = cell(r, edge.from);
     if (edge.far != Far::kBoundary) column.to = cell(r + (edge.far == Far::kNextRound ? 1 : 0), edge.to);
@@ -152,19 +155,25 @@ void Lattice::find_sides(const Model& model) {
   if (observables.empty()) return;
   FlippingSets sets(kinds_.first_detector(kinds_.rounds()));
   FlippingSets::Flips loops = 0;
-  for_each_edge([&](int64_t r, EdgeIndex, const Edge& edge) {
-    if (edge.far == Far::kBoundary) return;
-    loops |= sets.join(kinds_.first_detector(r) + edge.from,
-                       kinds_.first_detector(r + (edge.far == Far::kNextRound ? 1 : 0)) + edge.to,
-                       model.observables(edge.observables)[0]);
+  bool flips_within = false;
+  for_each_run([&](int64_t, int64_t, EdgeIndex, const Edge& edge) {
+    flips_within |= edge.far != Far::kBoundary && edge.observables != 0;
+  });
+  for_each_run([&](int64_t r, int64_t end, EdgeIndex, const Edge& edge) {
+    for (; flips_within && edge.far != Far::kBoundary && r < end; r++) {
+      loops |= sets.join(kinds_.first_detector(r) + edge.from,
+                         kinds_.first_detector(r + (edge.far == Far::kNextRound ? 1 : 0)) + edge.to,
+                         model.observables(edge.observables)[0]);
+    }
   });
   for (size_t i = 0; i < observables.size(); i++) observables[i].has_loop = (loops >> i & 1) != 0;
-  for_each_edge([&](int64_t r, EdgeIndex e, const Edge& edge) {
-    if (edge.far != Far::kBoundary) return;
-    const uint64_t sides =
-        sets.root(kinds_.first_detector(r) + edge.from).second ^ model.observables(edge.observables)[0];
-    for (size_t i = 0; i < observables.size(); i++)
-      observables[i].exits[sides >> i & 1].push_back({cell(r, edge.from), slot(r, e)});
+  for_each_run([&](int64_t r, int64_t end, EdgeIndex e, const Edge& edge) {
+    for (; edge.far == Far::kBoundary && r < end; r++) {
+      const uint64_t sides =
+          sets.root(kinds_.first_detector(r) + edge.from).second ^ model.observables(edge.observables)[0];
+      for (size_t i = 0; i < observables.size(); i++)
+        observables[i].exits[sides >> i & 1].push_back({cell(r, edge.from), slot(r, e)});
+    }
   });
 }
 

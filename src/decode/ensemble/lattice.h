@@ -79,7 +79,8 @@ class Lattice {
   std::vector<Observable> observables;  ///< The first `kMostObservables`.
 
  private:
-  void for_each_edge(const auto& visit) const;
+  /// Calls `visit(round, end, number, edge)` for each edge, and the rounds in which its slots follow on.
+  void for_each_run(const auto& visit) const;
   /// False if that would waste too much.
   bool fold();
   std::vector<uint32_t> place_detectors(const RoundKind& kind, uint32_t& site_count) const;
