@@ -8,6 +8,7 @@ import argparse
 import json
 import time
 from collections.abc import Callable
+from functools import partial
 from statistics import NormalDist
 
 import numpy as np
@@ -86,6 +87,15 @@ class GaussianShots:
         return np.array(predictions)
 
 
+def by_device(device: seamgrid.Device, shots: GaussianShots, *, soft: bool) -> np.ndarray:
+    """As a stream in this process, from measurements. Returns the predicted flips."""
+    answers = []
+    for bits, chances in zip(shots.results, shots.chances, strict=True):
+        device.append_measurements(bits, flip_probabilities=chances if soft else None)
+        answers += [update.observables for update in iter(device.poll, None) if update.completes_shot]
+    return np.not_equal(answers, shots.flips)
+
+
 def measure(point: str, args: argparse.Namespace) -> dict[str, object]:
     distance, p, readout = point.split(":")
     shots = GaussianShots(int(distance), float(p), float(readout), args.shots)
@@ -94,6 +104,10 @@ def measure(point: str, args: argparse.Namespace) -> dict[str, object]:
         "hard": lambda: decoder.decode_batch(packed, bit_packed_shots=True),
         "soft": lambda: decoder.decode_batch(
             packed, bit_packed_shots=True, measurement_flip_probabilities=shots.chances
+        ),
+        "hard stream": partial(by_device, seamgrid.Device(shots.circuit), shots, soft=False),
+        "soft stream": partial(
+            by_device, seamgrid.Device(shots.circuit, soft_readout=True), shots, soft=True
         ),
     }
     errors = {name: shots.errors(decode()) for name, decode in ways.items()}
