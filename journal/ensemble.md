@@ -88,6 +88,15 @@ spans and slacks 15%, costs 10%, finding cycles 10%, nudging 5%, and new edges 3
 We expected a third off the search from the pruning. A site is probably swept again whenever any one of its rounds changes, so pruning most rounds saves little.
 
 A unit builds the tables at its first window of each shape: that window took 18 ms at d=15 and 41 at d=25. It may leave off between rounds, so that others' windows needn't wait for all of it.
+That is ten or more usual windows, and past the 25 ms after which a window is given up and starts again as bulk work. CPU milliseconds for one shape, in single runs on a busy Xeon:
+
+| | d=15, 30 rounds | d=25, 50 rounds | d=25, windows of 192 |
+|---|---|---|---|
+| At first | 23 | 66 | 56 |
+| Partners by a cursor, nearby cells from them without sorting, and the lattice by runs of like rounds | 12 | 36 | 23 |
+| And offers in one pass | 12 | 32 | 20 |
+
+The whole cure is to build them once, in the tables that all units map. That needs them flat, and isn't built.
 
 ## Beside other streams
 

@@ -49,4 +49,4 @@ The built-in circuit at d=11 and d=21 has no rare class. At d=7 with a bulk of 1
 
 ## What no sampling can show
 
-Among common faults of one size, a few particular ones may defeat the rule with fewer than any chain needs. They are as frequent as their like when hot, and [runs grow](splitting.md#very-low-noise) once any meets them, but nothing proves that one does.
+Among common faults of one size, a few particular ones may defeat the rule with fewer than any chain needs. [They have their own entry](few-faults.md).

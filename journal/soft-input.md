@@ -34,3 +34,6 @@ The kernel's step `weigh` is replaced for such a batch, as for `ensemble`'s tria
 
 We guessed that items would cost 3 ns a measurement, and so pass. They cost 5.4: spreading 30% of the time, writing them 20%, checking the probabilities 20% and clearing 9%. And the hard decoder was twice as quick as we had assumed.
 Few rows are ever weighed at low noise, so `decode_batch` looks up lazily, which also lets small shots stay flat. Streams must save every shift, and keep the items. The two ways share the tables and nothing else, and tests compare their edges.
+
+On a quiet EPYC, at d=15 with 0.1% gates and 1% readout, a shot takes 7.98 µs against 3.41, in five turns that agree within 1%. So the 3.0 to 3.4 times of the busy Xeon are 2.3 there.
+A device in Python, on the Xeon, takes 127 µs against 32 at that point, and 41 against 24 at d=7 with 0.3% and 3%. That is 28 ns more for each measurement at d=15, and it hasn't been tuned.

@@ -66,6 +66,9 @@ So neither method has such a bias at that point, and the gap was most likely cha
 The first 31 comparisons with counts were low by 0.6 standard errors on average, which is over three standard errors of that average. So four of the points, with the three lowest that were cheap, were counted to about 1% or better,
 and estimated 100 times each. The means were off by -0.1%, +0.1%, +0.7% and -0.9%. A fresh set of 26 comparisons then averaged -0.14. Lattice surgery at d=7 was low both times, by 1.9 and 1.7 standard errors, and has had no closer check.
 
+Later, with rare faults pinned, 25 of 26 overlapped, with a chi-squared of 49, which chance gives once in 250 times. The miss was d=7 under `accurate`, at -3.7: 8.3e-8 from 100 errors, against 5.5e-8.
+A count of 494 errors then gave 6.0e-8, and six estimates averaged 5.9e-8. So the first count was the one that was off.
+
 ## In a job
 
 A lease of shots lasts 5 s, and a run may last an hour. So at each visit the lead names all runs that a generator holds, and the generator drops those that it hasn't heard of for 5 s. That needs no message
@@ -99,3 +102,17 @@ by giving all faults tiny runs, whose intervals cover badly. With trials and the
 
 What was adopted: faults flip their detectors from eight packed bytes, and the generator's vector code lists the defects. Those two fell from 24% of the time to 12%, and a defect costs 15% less, in three turns each.
 Drawing faults in a batch changed nothing, and is still 10%.
+
+## A hotter start
+
+The hot start takes half the time, so beginning where 8% of shots fail should have halved the cost. These are CPU seconds to 10% at d=15, each from 200 s of runs on a busy Xeon.
+
+| Start | Seconds |
+|---|---|
+| At 0.8%, as it is, measured twice | 32, 67 |
+| The same, with a quarter of the tries | 28 |
+| At 8% | 44 |
+| At 8%, with four stirs, or with stirs 1.75 times the size | 79, 67 |
+| At 3%, with half the tries, and three stirs 1.5 times the size | 47 |
+
+None stands out from the first row's own spread, so nothing changed. Fewer tries would also meet [scarce ways of failing](few-faults.md) less often. `experiments/splitting-regions/hotter-start.patch` has the switches.
