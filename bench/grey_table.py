@@ -1,6 +1,8 @@
 """Runs a job under each of some faults, at 80% of the load that the healthy machines hold by themselves.
 
-It needs root, and quiet cores. The status is 0 if every row holds, as bench/holds.py judges it. Only a
+It needs root, quiet cores, and the programs of e2fsprogs, iproute2 and nftables.
+
+The status is 0 if every row holds, as bench/holds.py judges it. Unlike there, only a
 fault's beginning is excused, even if it recurs. A row gives the scale, the verdict, the streams over 50 ms,
 the worst one's late share, the lag at p50/p99, the longest gap of a move and of any delivery, the takeovers
 and all moves, when `status` first called each machine slow, and the seconds in which most streams were late.

@@ -151,6 +151,21 @@ Each beat named every stream, and each generator visited every stream 20 to 100 
 The floor is one message for each peer and beat. A beat now has a checksum of its sender's claims, and the list only until the receiver echoes that. Streams are considered only while nobody sound claims them.
 A checksum, unlike a version, needs no rule for restarts. Sending only the changes would save little, since lists change a few times a second at most. The gain wasn't measured on real nodes.
 
+## A fourth machine, and a rack's return
+
+On [25 machines](many-machines.md) with a rack lost, four machines were shunned as *far behind* while their cells' units were a third busy. Their streams' lateness was 0.20 to 0.41, and their own 0.06 to 0.21.
+The other three were then often later than that one had been. One of the four was shunned 0.6 s before the rack returned, and its cell had most of the lateness that had been put down to the return.
+Shunning isn't always wrong there: one cell had 2 to 5% of its rounds late for six seconds, and none once it had emptied its machine. What tells the two apart is whether the trouble lasts.
+
+The returned machines were fit after 3 s, but their peers had set them a probation of 8 s. That was shortened only while the giver's streams were late. So they took streams for a second, and then none for five.
+
+| Change | Before | After | Where |
+|---|---|---|---|
+| Streams' lateness empties a machine of a busy cell from 0.6, falling to 0.2 as its share falls to half | Commits of 26 ms empty it within 3 s | It keeps over three fifths of its work for 3 s, and is empty by 7. At 60 ms it is empty within 1.5 s. | Toy generators |
+| A busy machine shortens the probation too | No work 4 s after the return | Over 0.4 of a share | Toy generators |
+| Not taken: only a machine's own stalls count | | A machine that stops for 7 ms of every 10 has no stall long enough to count | Reasoned |
+| Not taken: a higher bound for its own stalls | | One that is slowed by 40% would use nearly all of its 3 s. So two of the four, at 0.20 and 0.21, are still near the bound. | Reasoned |
+
 ## Not built
 
 | Idea | Why not |
@@ -167,7 +182,7 @@ A checksum, unlike a version, needs no rule for restarts. Sending only the chang
 | Takeover | A generator votes after 250 ms without progress, less its own stalls, and at once when the link to the claimer closes. A majority of votes is Raft's pre-vote, so one that is cut off evicts nobody. Each claim names an *heir*, which bids first and gets a spare baton every 100 ms. The others wait a turn each. |
 | Lateness (`Crew`) | The mean, over 2 s, of the doublings by which a delay passes a floor: 10 ms for the generator's loop and links, and 20 ms for its streams' commits. A machine is *late* if either mean is over twice the median machine's, plus 0.06, and over that of the others' streams. So when all are slow, none is late. |
 | Shunning | A late machine hands over all its streams, if a fit majority is left. Where the rest stall, two are enough if their units have room. It is fit again after 8 s without being late, which doubles with each relapse. It is freed at once if the others do far worse than it did, or every commit needs it, unless it still stutters. |
-| Load | If that would make the others' units 30% busy, only a machine whose lateness is over twice the median's, plus 0.2, is shunned. One that is less late asks for less work, down to half, and slowly for more again. Once the others are 34% busy, a shunned one is back soon after it is calm. |
+| Load | If that would make the others' units 30% busy, only a machine whose lateness is over twice the median's, plus 0.2, is shunned. For its streams' lateness that is 0.6 until it has tried a smaller share. One that is less late asks for less work, down to half, and slowly for more again. Once the others are 34% busy, a shunned one is back soon after it is calm. |
 | Overload | Once the usual commit takes 80 ms beside a shunned machine, none is shunned until no machine has been that late for 30 s, which doubles too. |
 | Evening out (`HandOvers`) | A machine's load is its streams' expected work over its units' measured speed. A fit one takes up to ten streams a second while it stays 15% below the giver, or 6% once that one's units are 30% busy. None goes to a replica that is catching up. |
 | `Shedding` | A generator that is 34% busy while its cell is short, or else 50%, also asks a *stand-in* in each of the next four cells, of its own rack if there is one. By the same rule, that one takes the largest stream that it has room for. It gets the copy of an absent node, or else the giver's, and then the stream. So does a machine that returns after it was replaced. Lateness is compared only within a cell. |

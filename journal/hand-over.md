@@ -68,6 +68,23 @@ The rest is the baton's age: the dead generator's last deliveries die with it, s
 
 A hand-over takes about three commits, so at 13 ms each some pass 50 ms. That costs a stream a few hundredths of a second, unless a long window ends just then. So such a stream now waits until that window is delivered. None of these was timed by itself.
 
+### On 25 machines
+
+There a rack's loss gave a `longest_delivery_gap_ms` of 1.0 to 1.4 s, also at half of the load. The guess was that some takeovers were slow, and passed the second that is excused. The reports say otherwise.
+
+| Seed | Streams delivered again after, ms | Reported gap | Streams with a lag of 900 ms or more, of those taken over |
+|---|---|---|---|
+| 7004 | 683 | 1,290 | 8 of 653 |
+| 7005, half | 368 | 1,123 | 1 of 334 |
+| 7006 | 517 | 1,354 | 3 of 788 |
+| 7007, half | 523 | 1,036 | 3 of 406 |
+
+In the last three runs all of those have d = 5 or 7 and slow clocks. A baton was sent only after 4,096 defects, which takes them up to a second and a half. So their heirs went back that far, and delivered those rounds again.
+The rule had weighed only the cost of decoding them twice. It is gone: any stream that has delivered something gets its baton. The cap of 1,000 batons a second for each machine stays.
+Those rounds arrived with the stream's first correction, inside the excused second, so this mends the figure and no verdict. Its CPU time wasn't measured. The simulator has no spare batons, and so couldn't show this.
+
+The reported gap is still the takeover plus a baton's age, so it can pass 600 ms: heavy streams, which always had batons, reached 734.
+
 ## Checks
 
 1,000 seeds of `GreyStories` ended with an undisturbed run's counts, through 3,790 hand-overs and 6,191 takeovers. They ran before the last change of the bounds, and the simulator has no spare batons.
