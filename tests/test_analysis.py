@@ -260,3 +260,9 @@ def test_users_are_added_up_and_shared_noise_is_refused(tmp_path: Path, cluster_
         assert refused.returncode == 1
         assert complaint in refused.stderr
         assert "Traceback" not in refused.stderr
+
+
+def test_a_directory_without_results_is_told_what_analyze_takes(tmp_path: Path) -> None:
+    refusal = seamgrid("analyze", ".", cwd=tmp_path, check=False)
+    assert refusal.returncode == 1
+    assert f"there is no {tmp_path}/stats.csv; give a sweep's --out directory" in refusal.stderr

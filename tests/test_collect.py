@@ -210,3 +210,14 @@ def test_a_refusal_names_the_task() -> None:
     tasks = [sinter.Task(circuit=circuit) for circuit in (sound, sound + sound[-1:] + sound[-1:])]
     with pytest.raises(seamgrid.Error, match=r"tasks\[1\]: the circuit isn't graph-like"):
         seamgrid.collect(tasks, max_shots=1)
+
+
+def test_a_task_that_would_never_stop_is_told_the_keywords_of_its_call() -> None:
+    circuit = modular_memory(distance=3, rounds=3, p_bulk=0.001)
+    limited = sinter.Task(circuit=circuit, collection_options=sinter.CollectionOptions(max_shots=1))
+    tasks = [limited, sinter.Task(circuit=circuit, json_metadata=1)]
+    with pytest.raises(seamgrid.Error, match=r"^tasks\[1\] would never stop; give max_shots, max_errors"):
+        seamgrid.collect(tasks)
+    with pytest.raises(seamgrid.Error, match=r"^tasks\[0\] .* give max_relative_error or seconds$"):
+        seamgrid.estimate(tasks[1:])
+    assert seamgrid.collect(tasks[:1])[0].shots == 1

@@ -78,6 +78,10 @@ def read_source(path: Path) -> Source:
                 if "split" in point
             },
         )
+    except FileNotFoundError:
+        raise ValueError(
+            f"there is no {stats.absolute()}; give a sweep's --out directory, or a CSV file of sinter's"
+        ) from None
     except (ValueError, KeyError, TypeError, AttributeError, AssertionError, csv.Error) as error:
         raise ValueError(
             f"{path} has no results in sinter's format, or they are damaged: {error!r}"

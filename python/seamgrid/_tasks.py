@@ -137,7 +137,16 @@ def _entry(task: sinter.Task, decoders: list[str], keys: dict[str, Any]) -> dict
     return entry | {"rule": rules[:1] or None, "compare_with": rules[1:] or None}
 
 
-def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **keys: Any) -> Workload:
+def _check_that_it_stops(entry: dict[str, Any], origin: str) -> None:
+    counts = [] if entry.get("estimator") == "splitting" else ["max_shots", "max_errors"]
+    rules = [*counts, "max_relative_error"]
+    if all(entry.get(rule) is None for rule in rules):
+        raise Error(f"{origin} would never stop; give {', '.join(rules)} or seconds")
+
+
+def write_workload(
+    work: Work, folder: Path, decoders: Iterable[str] | None, seconds: float | None, **keys: Any
+) -> Workload:
     """`keys` are those of a workload's entry, or None."""
     names = [decoders] if isinstance(decoders, str) else list(decoders or ())
     if isinstance(work, str | os.PathLike):
@@ -164,6 +173,8 @@ def write_workload(work: Work, folder: Path, decoders: Iterable[str] | None, **k
             "postselected_detectors": list(experiment.detectors) or None,
             "postselected_observables": list(experiment.observables) or None,
         }
+        if seconds is None:
+            _check_that_it_stops(entry, workload.origins[name])
         if experiment.dem is not None:
             entry["decoder_dem"] = f"{experiment.own_name}.dem"
             workload.origins[entry["decoder_dem"]] = f"tasks[{len(lines)}].detector_error_model"

@@ -168,7 +168,9 @@ def collect(
     if others and out is not None:
         raise Error(f"`out` can't keep the counts of {min(others)}; leave one of the two out")
     keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
-    with _written(tasks, decoders=[name for name in names if name not in others], **keys) as (
+    with _written(
+        tasks, decoders=[name for name in names if name not in others], seconds=seconds, **keys
+    ) as (
         workload,
         spare,
     ):
@@ -212,7 +214,7 @@ def estimate(
     """As `collect`, but by splitting (docs/splitting.md), for rates that are too low to count."""
     estimator = None if isinstance(tasks, str | os.PathLike) else "splitting"
     keys = {"estimator": estimator, "max_relative_error": max_relative_error, "decoders": decoders}
-    with _written(tasks, **keys) as (workload, spare):
+    with _written(tasks, seconds=seconds, **keys) as (workload, spare):
         results = spare if out is None else Path(out)
         _sweep(
             workload if out is None else _kept_in(results, workload),
@@ -238,7 +240,7 @@ class Job:
 
     @staticmethod
     def _submit(cluster_file: Path, tasks: Work, flags: dict[str, Any], **keys: Any) -> "Job":
-        with _written(tasks, **keys) as (workload, _):
+        with _written(tasks, seconds=flags["seconds"], **keys) as (workload, _):
             printed = workload.run("submit", cluster=cluster_file, **flags)
         return Job(cluster_file, printed.split()[-1], workload.metadata)
 

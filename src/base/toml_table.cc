@@ -43,6 +43,7 @@ void check_key_depth(std::string_view text, const Path& file) {
 struct Document {
   std::string text;
   toml::table table;
+  std::set<std::string> top_keys;  ///< Those that `table` may have.
 };
 
 std::string lower_case(std::string_view text) {
@@ -121,6 +122,8 @@ TomlTable TomlValue::table(std::initializer_list<std::string_view> keys) const {
     const TomlValue entry(place_->child(value, key.str()));
     const std::string name = lower_case(key.str());
     if (std::ranges::find(keys, name) == keys.end()) {
+      if (place_->document->top_keys.contains(name))
+        entry.fail("is for the whole file, so move it above the first heading in brackets");
       entry.fail(fmt::format("is not a known key; expected one of {}", fmt::join(keys, ", ")));
     }
     if (!seen.insert(name).second) entry.fail("is given twice, in different letter case");
@@ -132,11 +135,12 @@ void TomlValue::fail(std::string_view cause) const {
   throw Error("{}: `{}` {}", place_->where(), place_->key, cause);
 }
 
-TomlValue TomlTable::parse(const Path& file) {
+TomlValue TomlTable::parse(const Path& file, std::initializer_list<std::string_view> keys) {
   const std::string text(text_of(read_file(file, kMaxFileBytes)));
   check_key_depth(text, file);
   try {
-    const auto document = std::make_shared<const Document>(Document{text, toml::parse(text)});
+    const auto document =
+        std::make_shared<const Document>(Document{text, toml::parse(text), {keys.begin(), keys.end()}});
     return TomlValue({document, file.string(), &document->table, ""});
   } catch (const toml::parse_error& error) {
     throw Error("{}:{}: {}", file.string(), error.source().begin.line, error.description());
@@ -144,11 +148,11 @@ TomlValue TomlTable::parse(const Path& file) {
 }
 
 TomlTable TomlTable::read(const Path& file, std::initializer_list<std::string_view> keys) {
-  return parse(file).table(keys);
+  return parse(file, keys).table(keys);
 }
 
 TomlTable TomlTable::read(const Path& file, int64_t version, std::initializer_list<std::string_view> keys) {
-  const TomlValue document = parse(file);
+  const TomlValue document = parse(file, keys);
   const TomlValue stated = TomlTable(document).at("version");
   if (const int64_t found = stated.integer(0, INT32_MAX); found != version) {
     stated.fail(fmt::format("is {}, but this program reads version {}", found, version));

@@ -63,7 +63,7 @@ class TomlTable {
  private:
   friend class TomlValue;
   explicit TomlTable(TomlValue value) : value_(std::move(value)) {}
-  static TomlValue parse(const Path& file);
+  static TomlValue parse(const Path& file, std::initializer_list<std::string_view> keys);
 
   TomlValue value_;
 };

@@ -70,6 +70,12 @@ Round read_shot_length(const TomlValue& value, const nlohmann::json& known) {
   const auto [rest, failure] = std::from_chars(text.data(), text.data() + text.size(), multiple);
   const std::string key = text.substr(rest - text.data());
   const nlohmann::json unit = known.value(key == "D" && !known.contains(key) ? "d" : key, nlohmann::json());
+  if (unit.is_null() && (key == "d" || key == "D")) {
+    value.fail(
+        "needs the file's distance; add it as `metadata = {d = 5}`, or as `metadata = \"auto\"` for names "
+        "such "
+        "as d=5,p=0.01.stim");
+  }
   if (!unit.is_number_integer() || unit < 1 || multiple == 0 || unit > kMaxShotLength / multiple ||
       failure == std::errc::result_out_of_range) {
     value.fail(

@@ -80,6 +80,10 @@ TEST(Workload, MistakesAreNamedWithTheirLine) {
   EXPECT_THAT(complaint(with(""), {.scale = 0}), HasSubstr("--scale"));
 }
 
+TEST(Workload, AKeyOfTheWholeFileIsSentToItsTop) {
+  EXPECT_THAT(complaint(with("Seed = 1")), HasSubstr("w.toml:6: `Seed` is for the whole file"));
+}
+
 TEST(Workload, RefusesShotLengthsItCannotRead) {
   for (const char* length : {"'3'", "'3x'", "'0d'", "'-1d'", "'1.5d'", "'99999999999d'", "-1", "2.5"}) {
     EXPECT_THAT(complaint("seconds = 1\n[[streams]]\ndistance = 5\np_bulk = 0.1\nrounds_per_shot = " +
@@ -102,7 +106,8 @@ TEST(Workload, GlobsFindFilesAndTheirNamesGiveMetadata) {
             R"({"Lab":"B","t":[0.1,2]})");
 
   EXPECT_THAT(complaint(entry + "metadata = 'auto'\nrounds_per_shot = 9"), HasSubstr("has rounds = 15"));
-  EXPECT_THAT(complaint(entry + "rounds_per_shot = '3d'"), HasSubstr("w.toml:4:"));
+  EXPECT_THAT(complaint(entry + "rounds_per_shot = '3d'"),
+              HasSubstr("w.toml:4: `rounds_per_shot` needs the file's distance"));
   EXPECT_THAT(complaint(entry + "rounds_per_shot = 0"), HasSubstr("w.toml:4:"));
   EXPECT_THAT(complaint("seconds = 1\n[[streams]]\ndem = 'm.dem'\nmetadata = 'auto'"),
               HasSubstr("not of the form"));
