@@ -58,3 +58,43 @@ Those copies had drifted. The control port's table lacked two requests, and the 
 
 The default rule was 50 times as fast as PyMatching there, where 0.2.0 was 69 times on an idle Zen 5. The decoder hasn't slowed, at least at d=25 and 0.3%: in turn on 4,000 such shots,
 843e18f took 121, 112 and 111 µs a shot, and 6f8602dd 108, 108 and 107.
+
+## Followed as a new user, for 0.3.0
+
+A model that wrote neither the program nor the manual typed what the pages said at 30f6aef1, before it read any source. It used a wheel of 0.3.0 in a fresh environment, and a checkout for C++.
+The machine was busy, so nothing was timed.
+
+| Followed | Result |
+|---|---|
+| `scripts/setup`, the wheel, and the four tutorials, the one on 10⁻¹² at distances 3 to 9 for 10⁻⁵ | All ran. The seam's threshold came out at 0.1463 (0.1423 to 0.1507), and with more shots at 0.1432, against the page's 0.1422. |
+| The examples on files, Python, sinter, `collect`, devices and soft input; every `job` command, `analyze` and `explain` | All ran. `collect`'s need a cluster and PyMatching, which its page didn't say. |
+| `cmake --install`, `examples/device` and the C++ client's example, on three nodes | They ran, once the client's had `std::chrono_literals`, which the page left out. |
+| Three nodes with TLS on loopback, upgraded in turn from 843e18f under a job; then `add`, `drain`, `replace` and `remove` under another | Both jobs counted what a local sweep of their seed did: 558 and 280 errors. `ensemble` was refused in mid-upgrade. |
+| Users, limits, revocation, new credentials, and racks for a running cluster without `replicas` | As the page says. |
+| A cold backup and its restore; `recover` after two of three disks were wiped | The stream, its consumer's tally and both jobs were there. |
+| Splitting as a sweep and as a job, with one seed | The same estimates. |
+| About 80 mistakes and odd inputs: keys, types, widths, missing files, a colour code, and odd characters in names | None crashed the program. A workload with a byte-order mark and CRLF counted the same as a clean one. |
+
+Four messages misled, and were mended with tests:
+
+- `seed` below `[[streams]]`, where appending puts it, was "not a known key". The cluster file shares that code.
+- `rounds_per_shot = "3d"`, for a file with no distance, was told to be such as "3d".
+- `estimate` without a stop rule named a temporary file, and advised three keywords that it doesn't take.
+- `analyze` of a directory without results gave only an errno.
+
+A circuit that isn't graph-like raises a plain `ValueError` from `Decoder`, where the page promised `seamgrid.Error`. The page was changed, since `circuits.py` doesn't load the compiled module.
+Still terse: an error model given as `circuit` gets Stim's "Gate not found", and `Decoder("x.stim")` reads the name as a model's text.
+
+About 25 figures were compared with the journal, or between the README and the tables:
+
+| Figure | What was wrong |
+|---|---|
+| Splitting's 26 points | The page had the run in which all overlapped, and not the later one in which 25 did. It now has both. |
+| 30.8M rounds/s on 25 machines | It was given the other run's 300 s and times of faults, but lasted 150 s. |
+| A soft device's 127 µs | It seemed to be the EPYC's, but is the Xeon's. |
+| Drawing exclusive channels | The page said up to 1.5 times, and the run 1.4. |
+| The README's 69 times PyMatching's speed | It is 0.2.0's. The manual's run has 50. |
+| The README's third of the cores idle, and "five or six times" for detectors with over 14 neighbours | A search of the journal found no run. |
+
+The systemd unit and `examples/slurm.sh` were only read against `--help`. Not tried: `scripts/demo`, `pip install .`, building the wheel, a user without root, the wheel's own etcd, `replicas`,
+the status page and metrics, the rare cases of recovery, and upgrades from earlier than 843e18f. The pages on the rules, the models and the internals weren't read.
