@@ -38,6 +38,20 @@ std::string progress_line(const JobRecord& job, const JobProgress& progress) {
 
 }  // namespace
 
+std::optional<JobRecord> ended_during(const std::function<void()>& gather, RunTag run,
+                                      const std::function<JobRecord()>& find_job) {
+  std::exception_ptr failure;
+  try {
+    gather();
+  } catch (const Unavailable&) {
+    failure = std::current_exception();
+  }
+  JobRecord later = find_job();
+  if (const JobRun* same = later.run(run); same != nullptr && same->has_ended()) return later;
+  if (failure) std::rethrow_exception(failure);
+  return std::nullopt;
+}
+
 Json job_summary(const JobRecord& job) {
   const JobRun& run = job.current();
   return {{"id", job.id},
@@ -111,12 +125,12 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
   if (run.state == RunState::kRunning) {
     const auto quorums =
         EnoughSightings::quorums(run.stream_count(), cluster_.cluster().replicas, catalog_.members.size());
-    counts.gather(cluster_.client(), catalog_.members, run.tag,
-                  outlook != nullptr ? EnoughSightings{} : quorums);
-    // If it has ended meanwhile, its streams may have gone.
-    const JobRecord later = find(job.id);
-    if (const JobRun* same = later.run(run.tag); same != nullptr && same->has_ended())
-      return results_now(later, *same);
+    const auto gather = [&] {
+      counts.gather(cluster_.client(), catalog_.members, run.tag,
+                    outlook != nullptr ? EnoughSightings{} : quorums);
+    };
+    if (const auto later = ended_during(gather, run.tag, [&] { return find(job.id); }))
+      return results_now(*later, *later->run(run.tag));
     if (outlook != nullptr) outlook->pace = counts.progress.pace;
   }
   for (size_t i = 0; outlook != nullptr && i < planned.points.size(); ++i) {

@@ -45,6 +45,11 @@ class JobClient {
   Catalog catalog_;
 };
 
+/// Calls `gather`, and returns the job if the run has ended meanwhile. Its streams may then have gone, so
+/// neither what was gathered counts, nor a failure to gather.
+std::optional<JobRecord> ended_during(const std::function<void()>& gather, RunTag run,
+                                      const std::function<JobRecord()>& find_job);
+
 /// A line of `job list`.
 nlohmann::ordered_json job_summary(const JobRecord& job);
 

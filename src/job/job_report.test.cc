@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/record.h"
+#include "job/job_client.h"
 #include "job/range_lease.h"
 
 namespace seamgrid {
@@ -75,6 +76,19 @@ TEST_F(ExtendedJob, KeepsWhatALaterResultHasOfAFullerOneThatIsLost) {
   end(plan(2), 20);
   end(plan(1), 100);
   EXPECT_EQ(shots_after(2), 9020U);
+}
+
+TEST_F(ExtendedJob, CursorsThatVanishAreNoFailureOnceTheRunHasEnded) {
+  const auto vanish = [] { throw Unavailable("node 0 no longer has a cursor that it had"); };
+  const auto find_job = [&] { return job; };
+  job.runs[0].state = RunState::kRunning;
+  EXPECT_FALSE(ended_during([] {}, 1, find_job));
+  EXPECT_THROW(ended_during(vanish, 1, find_job), Unavailable);
+  const auto end_and_vanish = [&] {
+    job.runs[0].state = RunState::kCancelled;
+    vanish();
+  };
+  EXPECT_TRUE(ended_during(end_and_vanish, 1, find_job));
 }
 
 TEST(EnoughSightings, NeedAMajorityOfTheReplicasOfEveryStream) {
