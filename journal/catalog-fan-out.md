@@ -56,6 +56,7 @@ Replacing a dead rack is slow and cheap. On 24 nodes with 2,500 idle streams and
 
 ## Left
 
-- `job fetch` of a running job and a run's end wait 5 s for silent machines, since they can't tell which streams those have.
+- `job fetch` of a running job and a run's end waited 5 s for silent machines. They now wait 1 s, if a majority of each stream's replicas has told of it. Beside one paused node of three, a fetch fell from 9.1 to 5.4 s, where 2 are usual (one run each).
+  Each read of the catalog still waits 1 s too.
 - Each node saves its whole catalog up to five times a second while it changes.
 - A result of 10,000 streams has 5 MB, and at most about 30 after a night that fills every stream's 128 late spells. Every node keeps it until the job is deleted.

@@ -107,13 +107,36 @@ These hosts were a little calmer than the last, so the gain isn't all the rules'
 | The whole part | 7006 | 15 / 39 | 69 of 3,120 | 0.16, 0.11, 0.5, 0.45, 1.0% | 64 + 23 | 788 | 1.4 s |
 | Half | 7007 | 8.5 / 21 | 0 of 1,570 | 0.00, 0.01, 0.45, 0.05, 0.00% | 78 + 28 | 406 | 1.0 s |
 
+## Why those 69 missed
+
+**Wrong guess: that the machines' own stalls would excuse them.** The judge had left out a second only if no probe of any cell had a majority. It now goes by each stream's cell, all of whose probes must miss at one moment.
+A stream that was shed gets nothing, since no probe pings its replicas.
+
+| Seed | Seconds left out, summed over five cells | With 10% of a needed machine stolen | Streams over 50 ms, with those seconds | Without them |
+|---|---|---|---|---|
+| 7004 | 8 | 5 | 1,252 | 1,200 |
+| 7006 | 3 | 2 | 69 | 61 |
+
+The probes share cores with the load, so the seconds without steal may be our own doing.
+
+**Wrong guess: that large windows decode late.** Streams of every distance from 5 to 51 had 0.8 to 1.1 s of late rounds on average. Large ones miss because one window is 1 to 3 s of their rounds.
+A report has no stage for each correction, so the stage is inferred. The p99 of making rounds was 2.4 ms, of acknowledgements 31, and of lag 39.
+In a quarter of the cells' seconds, the loop of a node that wasn't slowed had a turn of over 20 ms, and those seconds had 81% of all lateness. Such turns ran for 13 ms and waited for 14. 40 of the 69 ended on two machines.
+
+| If nothing had been late (the spans overlap) | Streams that would still miss |
+|---|---|
+| In the first 10 s without the rack | 56 |
+| Before its loss | 42 |
+| In the first 1.8 s of [its return](returns.md#questions-in-turns) | 36 |
+| In four spells of 6 to 13 s, in which a cell of four shunned one more machine | 23 |
+| In those spells, and the return's first 20 s | 19 |
+
 ## What holds it
 
 - Two thirds of the streams that missed have d = 39 or more. The slowest has a hundred corrections in a run, so it needs a late share of about 0.1%, and not 1%.
 - That share needs machines with over two idle cores. With a rack lost they have two. So about a fifth less CPU should do it, and the night still takes a tenth more than in 843e18f.
 - A cell sheds streams for load, and not for lateness. So one that needs a machine with a noisy host for every majority keeps its streams, and that machine keeps generating.
 - The longest gap is over 1 s in every run, against 0.5 s on five machines. That isn't traced.
-- Seconds were excused only if no probe of any cell had a majority, and there were none. Judging each cell by its own probes could only excuse more.
 
 80 machines weren't tried, since 25 don't hold.
 

@@ -90,6 +90,13 @@ The same follows any backlog, on all of a stream's replicas at once, and a job's
 With that and all else up to f5b1b1ca, five local nodes held the 10,000 streams in three runs of 20 s, with fresh seeds and staggered clocks. No round was over 32 ms late, and clocks ran 5 s after `submit`. Nodes' longest turns were 13 to 24 ms.
 Much else changed too, so that cause is inferred. One overloaded node at 0.004 of the rates did free three segments so, but from 1 s after its stop on.
 
+## The long turns
+
+Three local nodes on four busy cores, each with 10,000 streams of a round a second. Turns of 4 to 10 ms of CPU came about every 75 ms, which is the grain of anti-entropy's timers.
+A tick attends to up to an eighth of all streams, and each peer takes in that gossip in one turn. Of the samples in stretches of 4 ms or more, 38% were that tick and 17% peers' messages, against 10 and 8% of all samples.
+Only a stream whose batches are over 2 s apart does this, since it saves its state and compares replicas after each. So it should hardly touch the big night at its full rates.
+Spreading a grain's streams over its seven ticks should cure it, for more packets. That wasn't built.
+
 ## Models once on a disk
 
 A job's model was inside `jobs/`, and again in `models/`. `submit` sent five copies itself, which took 6 s of its 12 on 25 machines.

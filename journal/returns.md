@@ -53,6 +53,21 @@ So the pace had held nothing back. On local nodes with few bytes to copy, a retu
 The pace takes its usual answer from its first three trips, which wait behind those questions, and kept it for 2 s. Its periods now start at 250 ms, and double. That cause is inferred: a unit test shows it, and no trace of those machines does.
 In the next run, which had many other changes and other hosts, 0.6% of the rounds in the return's 20 s were late, against 3.2%. One survivor's loop still spent 220 ms of the first second in long turns.
 
+## Questions in turns
+
+In two runs at the whole load, nine of ten cells had late rounds within half a second of their node's return, up to 24%. One turn ran for 81 ms. At half the load, two of ten had any.
+A full machine's loop needs half a core and can get little more, so it probably takes several times as long to work off a burst as the burst took. Profiles of local nodes showed two.
+
+| Burst | Cure | In the log's simulator, before | After |
+|---|---|---|---|
+| The node asks about all its streams, twice, and each answer has a cursor | 48 streams every 150 ms, within 2 s | 600 of 600 rejoin in one 100 ms | At most 100 |
+| Calm streams gossip every 8 s, and after a return every second. So all were overdue at once. | Each waits for its own phase | 499 messages in the worst 100 ms, for 100 streams | 122 |
+
+Turns leave a stream a voter short for longer. So a replica waits only if its disk seems whole, and the others would have a majority after one more failure. Three replicas never wait.
+
+On five local nodes with 610 or 625 streams, a survivor's loop ran for 22, 25 and 26 ms of its busiest 100 before, and 22, 23 and 21 with turns, where 13 to 18 were usual. One run with both had 22. That is near the noise.
+**The gain in lag hasn't been measured by itself.** The survivors' step from 140 to 190 MB/s remains, for the 8 to 14 s until the returned machine has taken its streams.
+
 ## A paused peer
 
 Fetches from a paused peer filled all 12 places for the 400 ms in which it still seemed lively. Each peer now has four places of its own, and a voter turns to another once a peer has been silent
