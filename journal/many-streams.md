@@ -94,7 +94,7 @@ Much else changed too, so that cause is inferred. One overloaded node at 0.004 o
 
 Three local nodes on four busy cores, each with 10,000 streams of a round a second. Turns of 4 to 10 ms of CPU came about every 75 ms, which is the grain of anti-entropy's timers.
 A tick attends to up to an eighth of all streams, and each peer takes in that gossip in one turn. Of the samples in stretches of 4 ms or more, 38% were that tick and 17% peers' messages, against 10 and 8% of all samples.
-Only a stream whose batches are over 2 s apart does this, since it saves its state and compares replicas after each. So it should hardly touch the big night at its full rates.
+By the code, only a stream whose batches are over 2 s apart does this, since it saves its state and compares replicas after each. So it should hardly touch the big night at its full rates.
 Spreading a grain's streams over its seven ticks should cure it, for more packets. That wasn't built.
 
 ## Models once on a disk
