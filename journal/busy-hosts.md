@@ -166,6 +166,24 @@ The returned machines were fit after 3 s, but their peers had set them a probati
 | Not taken: only a machine's own stalls count | | A machine that stops for 7 ms of every 10 has no stall long enough to count | Reasoned |
 | Not taken: a higher bound for its own stalls | | One that is slowed by 40% would use nearly all of its 3 s. So two of the four, at 0.20 and 0.21, are still near the bound. | Reasoned |
 
+Seeds 0 to 9,999 of the simulator's `Stories` pass with both, at a6375cfc.
+
+## The grey table at 80%
+
+It still has no verdict on quiet cores. `bench/grey_table.py` ran once on a host whose load was about 75, with one core for each machine, and every fifth stream of the night up to distance 27.
+Four machines held a scale of 0.22, so the rows ran at 0.18. **The first six all failed by lag.** The host's part in that is unknown: one row was latest before its fault began.
+
+| Fault | Streams over 50 ms | Gap of a move / of any delivery, ms | `status` named it after |
+|---|---|---|---|
+| Flaps | 2 | 408 / 478 | Not in 10 s, but a healthy one |
+| CPU 10% | 9 | None / 205 | 1 s |
+| Link of 10 Mbit/s | 5 | None / 330 | 2 s, and a healthy one too |
+| Stalls | 3 | 300 / 364 | 1 s |
+| Killed, and back | 19, most late after the return | 116 / 161 | |
+| Paused, and back | 1 | 306 / 360 | |
+
+The flapping link had held earlier on the same cores, at 0.2.
+
 ## Not built
 
 | Idea | Why not |
