@@ -18,13 +18,9 @@ class TurnClock {
   static constexpr Duration kShortestPeriod = std::chrono::microseconds(200);
   /// A batch may also wait for this share of the time between its stream's batches, if that saves a turn.
   static constexpr double kShareOfGap = 0.02;
-  static constexpr Duration kLongestShareOfGap = 2 * kLongestPeriod;
-  /// Among so many streams, the period for a load is twice as long. A few producers may each be waiting for
-  /// an answer, and would only be slowed. See journal/longer-turns.md.
-  static constexpr double kCrowd = 256;
   static constexpr Duration kHurryLasts = std::chrono::seconds(3);
 
-  /// At `batches_for_millisecond` a second from few streams, the period is 1 ms.
+  /// At `batches_for_millisecond` a second, the period is 1 ms.
   explicit TurnClock(double batches_for_millisecond) : batches_for_millisecond_(batches_for_millisecond) {}
 
   void count_batch() { batches_++; }
@@ -37,11 +33,9 @@ class TurnClock {
         static_cast<double>(std::exchange(batches_, 0)) / to_seconds(now - std::exchange(since_, now));
     const double in_a_turn = kShareOfGap * static_cast<double>(streams);
     const bool saves_turns = std::min(in_a_turn, rate * to_seconds(kLongestPeriod)) >= 2;
-    const double stretch = 1 + std::min(static_cast<double>(streams) / kCrowd, 1.0);
     const Duration period =
-        std::max(std::min(from_seconds(1e-3 * stretch * rate / batches_for_millisecond_), kLongestPeriod),
-                 saves_turns ? std::min(from_seconds(in_a_turn / rate), kLongestShareOfGap) : Duration());
-    return period < kShortestPeriod || now < hurried_until_ ? Duration() : period;
+        from_seconds(std::max(1e-3 * rate / batches_for_millisecond_, saves_turns ? in_a_turn / rate : 0));
+    return period < kShortestPeriod || now < hurried_until_ ? Duration() : std::min(period, kLongestPeriod);
   }
 
  private:

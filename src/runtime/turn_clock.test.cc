@@ -30,20 +30,10 @@ TEST(TurnClock, SlowStreamsShareTurnsOnlyIfThereAreEnoughBatches) {
     for (int batch = 0; batch < batches; batch++) clock.count_batch();
     return clock.period(Time(1s), streams);
   };
-  EXPECT_EQ(period(2000, 2000), 4ms);
+  EXPECT_EQ(period(2000, 2000), 2ms);
   EXPECT_EQ(period(2000, 20), 0ms);
   EXPECT_EQ(period(500, 2000), 0ms);
   EXPECT_EQ(period(0, 2000), 0ms);
-}
-
-TEST(TurnClock, ACrowdGetsLongerTurnsWithinTheSameBound) {
-  const auto period = [](int batches) {
-    TurnClock clock(16'000);
-    for (int batch = 0; batch < batches; batch++) clock.count_batch();
-    return clock.period(Time(1s), 300);
-  };
-  EXPECT_EQ(period(8000), 1ms);
-  EXPECT_EQ(period(32'000), TurnClock::kLongestPeriod);
 }
 
 }  // namespace
