@@ -74,6 +74,7 @@ That is about twice the error of such a difference, and the paired runs put the 
 
 A logistic fit of the last choice to costs, votes, remembered cycles and the cycle's length gained nothing across a seam, and 5% on the GT circuit alone. Of the errors, 13 to 27% never meet a rival.
 Lattice surgery at d=5 stays near 0.8 of cPM's errors: three times the effort gave 883 and 965 errors, against 905 and 966.
+That is a CNOT from tqec. A merge of two patches across a 5% seam, at d=5, 7 and 9 in both bases, makes 0.59 to 0.69 of about 500 errors each.
 
 ## Time
 

@@ -68,6 +68,18 @@ and estimated 100 times each. The means were off by -0.1%, +0.1%, +0.7% and -0.9
 
 Later, with rare faults pinned, 25 of 26 overlapped, with a chi-squared of 49, which chance gives once in 250 times. The miss was d=7 under `accurate`, at -3.7: 8.3e-8 from 100 errors, against 5.5e-8.
 A count of 494 errors then gave 6.0e-8, and six estimates averaged 5.9e-8. So the first count was the one that was off.
+With [few faults sought](few-faults.md), new estimates overlapped 23 of those same counts, with a chi-squared of 40. The five that had been furthest off were counted again:
+
+| Point | 100 errors | 494 to 817 errors | Mean of both builds' estimates | Their range |
+|---|---|---|---|---|
+| d=7, `accurate` | 8.29e-8 | 6.01e-8 | 5.83e-8, of 8 | 5.45 to 6.22 |
+| d=5, X basis, 10% seam | 2.52e-6 | 2.35e-6 | 2.20e-6, of 13 | 1.83 to 2.34 |
+| d=15, 4% seam | 1.49e-6 | 1.25e-6 | 1.14e-6, of 8 | 1.03 to 1.20 |
+| d=13, 0.3% | 4.06e-6 | 3.11e-6 | 3.29e-6, of 8 | 3.17 to 3.54 |
+| d=7, three modules | 1.52e-5 | 1.69e-5 | 1.78e-5, of 2 | 1.62 to 1.93 |
+
+The means are within 9%, and the third is 2.3 standard errors low. But the lowest estimates of the second and third rows, each said to be good to 5%, were 22% and 17% low. The likely cause, which no run isolates,
+is that a point stops early when it hasn't yet had one of its rare high runs.
 
 ## In a job
 
