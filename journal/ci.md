@@ -74,3 +74,6 @@ With 4,535 entries, the tests took 26,400 s of CPU on a 32-core Xeon. That is 14
 
 The simulators have one thread, so that sanitizer could find no race in them, and took 50 times as long. A list of such cases had gone stale within a day, and would have hidden one that gained a thread.
 Now `tests/runner/if-threads` sees it in each run: the plain build goes first under strace, which kills it at its first `clone`. Any failure there, strace's own too, leads to the sanitized run. All cases still run under ASan and UBSan.
+
+With both, the tests took 15,100 s of CPU. The longest were then four statistical tests of splitting under that sanitizer, at over five minutes, and one passed its own limit of time on a busy machine.
+They now skip it, as the exact sum did. Ten other tests of splitting stay in that suite, with the same threads and with rare faults.

@@ -22,8 +22,11 @@ PATIENT_MODULES = ("decode", "grid", "log", "model", "noise", "rounds", "sim")
 GIVE_WAY = ["nice", "-n", "19"]
 # Or each process that imports NumPy and SciPy spins two threads for every core, 8 s of CPU on 32.
 ONE_BLAS_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
-# This takes over five minutes under the thread sanitizer, and other tests run the same threads.
-LONG_AND_COVERED = "Splitting.GivesTheExactSum*"
+# These check statistics, for minutes each under the thread sanitizer. Other tests run the same threads.
+LONG_AND_COVERED = ":".join(
+    f"Splitting.{start}*"
+    for start in ("GivesTheExactSum", "FindsWays", "FindsRareFaults", "FindsAShortQuietCode", "MostRunsMeet")
+)
 
 
 @dataclass

@@ -65,7 +65,7 @@ double exact_rate(int distance, double chance, Rule rule = kDefaultRule) {
 
 SplitProgress split(const SplitPoint& point, size_t threads = 2) {
   SplitRun run({point}, {.threads = threads});
-  EXPECT_TRUE(run.wait(std::chrono::minutes(5)));
+  EXPECT_TRUE(run.wait(std::chrono::minutes(25)));  // Only so that a hang ends.
   return run.progress();
 }
 
