@@ -5,6 +5,6 @@
 **How it shows, and why:** `faulthandler.register(SIGTERM, chain=True)` before a worker's first opening prints the stacks and then takes the default action. We replace no handler of the
 program's own, so leaving the pool ends the worker before its unacknowledged shots are saved, with no message.
 
-**Open.** No fix was built. Taking the signal first and passing it on would delay every native library's handler, and call it from another thread, whether or not it ends the process.
+**Fix:** [Nothing is left to save at exit](worker-exit.md). Taking the signal first and passing it on would delay every native library's handler, and call it from another thread, whether or not it ends the process.
 
-**Test:** `tests/bugs/open/a_worker_with_faulthandler_saves.py`, expected to fail.
+**Test:** The case `feed_under_faulthandler` in `tests/test_python_clients.py`.

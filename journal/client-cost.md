@@ -89,6 +89,41 @@ And a client reviews all its consumers when a node becomes suspect or ceases to 
 - One sweep of four streams at a round a microsecond and 121 slower ones, to five nodes with TLS, had a lag of 5.9 / 12.5 ms. Its busiest thread took 0.51 of a core. That is one run, with a generator's workers and client, but no job.
 - Five nodes held 10,000 streams at a hundredth of their rates, with the stagger, in one run of 15 s: 7.9 / 16.5 ms on 11.2 cores.
 
+## Fewer batches, and fewer workers: neither was kept
+
+25 machines miss the big night for want of about a fifth of their CPU time. In a profile from one of them, no function has a fifth of the workers or of the client's loop, so no one loop's tuning can give that.
+What every stage shares is the count of batches. **The guess** was 150 µs of fixed cost for each, over a generator and five nodes, so that 37% fewer would save a tenth of everything.
+
+| Variant | Change |
+|---|---|
+| Linger | A small window waits 16 ms for others, not 8, and until 32,000 defects, not 16,000. The two weren't timed apart. It is `experiments/longer-linger.patch`. |
+| Late help | A busy worker calls for another after 3 ms, as in 843e18f, not 1. That is `kBacklog` in `workers.cc`. |
+
+They ran in turn on 32 virtual cores of an EPYC, three times each, with a fresh seed for each turn. One build had all three settings. No correction was wrong.
+First the night, as a sweep of 6 s on three nodes:
+
+| | Clients, ns a defect | Servers | Batches a second | Median lag, ms | p99 |
+|---|---|---|---|---|---|
+| 843e18f | 18.4, 18.4, 17.8 | 88.4, 88.9, 86.8 | 14,700 | 12.2, 12.0, 11.8 | 22, 22, 22 |
+| Unchanged | 19.9, 19.0, 19.1 | 94.3, 90.2, 92.1 | 15,600 | 7.5, 7.2, 7.3 | 15, 15, 15 |
+| Linger | 17.5, 17.3, 19.0 | 88.3, 88.1, 95.2 | 10,850 | 9.4, 9.4, 11.3 | 22, 22, 26 |
+| Late help | 19.0, 19.1, 18.3 | 92.4, 91.9, 88.6 | 15,600 | 7.6, 7.7, 7.5 | 15, 16, 15 |
+
+Clients and servers each take 1.04 of 843e18f's time here, against 1.12 and 1.10 above. **That is no gain:** they cost what they did, and 843e18f was slower in these runs.
+
+Then the big night for four machines, as a job of 9 s on five nodes with TLS and five replicas. CPU is in cores, over 4 s of it:
+
+| | Workers | Client loops | Everything | Batches, thousands | Median lag, ms | p99 |
+|---|---|---|---|---|---|---|
+| Unchanged | 3.22, 3.03, 3.08 | 2.19, 2.03, 2.05 | 24.0, 22.6, 22.7 | 250, 241, 251 | 10.9, 8.5, 8.6 | 22, 17, 18 |
+| Linger | 2.84, 2.79, 2.86 | 1.89, 1.86, 1.90 | 22.0, 21.7, 22.0 | 154, 151, 154 | 10.6, 9.4, 10.2 | 25, 22, 25 |
+| Late help | 3.00, 2.99, 3.02 | 2.12, 2.08, 2.13 | 23.4, 22.7, 23.0 | 250, 240, 251 | 9.2, 8.8, 8.8 | 17, 18, 21 |
+
+- **The guess was twice too high.** 38% fewer batches save 8% of a generator and 4% of everything, in the median. The disks' threads took a sixth more, perhaps since loops with fewer batches turn, and so sync, more often.
+- Lingering pays for that with 3 to 7 ms of p99, where 25 machines have 11 to spare. It may still win on machines that are full, which wasn't tried.
+- Late help saves 2 to 7% of a job's workers, and nothing that shows in the whole. It may be part of the regression. Early help stays, for the workers that wait for a core.
+- Listing a bitmap by its nonzero bytes was dropped on paper. A round of a small code would take two or three steps with a branch that can't be predicted, for eight with one that can.
+
 ## Ten thousand clocks in step
 
 They can't hold on one machine. Every stream ends a window at the stop, which for the big night is about 72 million defects if each is half full. At 48 ns on each of 32 cores, that takes 110 ms.
