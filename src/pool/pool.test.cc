@@ -31,6 +31,13 @@ TestStream mixed_stream(Rule rule, uint32_t max_batch, uint64_t seed) {
   return stream;
 }
 
+/// For tests that must see a grid: on a loaded machine, a late window would be repeated on one unit.
+PoolOptions patient_options(uint32_t units) {
+  PoolOptions options = test_pool_options(units);
+  options.late_windows = LateWindows::kWait;
+  return options;
+}
+
 class PoolTest : public testing::Test {
  protected:
   void read_all(const TestReader& reader) {
@@ -179,10 +186,7 @@ TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
     EXPECT_LE(plan_grid(stream.model(), stream.rule(), units).units(), units);
   EXPECT_EQ(plan_grid(windowed_surface_code(5).model, stream.rule(), 4).units(), 1);
 
-  // Repeating a late window on one unit would hide the grid on a loaded machine.
-  PoolOptions options = test_pool_options(4);
-  options.late_windows = LateWindows::kWait;
-  Pool patient(io_, options);
+  Pool patient(io_, patient_options(4));
   run_until(io_, [&] { return patient.stats().responsive_units == 4; });
   const TestReader reader(patient, stream);
   read_all(reader);
@@ -190,7 +194,8 @@ TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
 }
 
 TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
-  Pool pool(io_, test_pool_options(18));
+  Pool pool(io_, patient_options(18));
+  run_until(io_, [&] { return pool.stats().responsive_units == 18; });
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
     const TestStream stream = mixed_stream(rule, 40, 6);
     for (const GridProtocol protocol : {GridProtocol::kSettleAlone, GridProtocol::kChain}) {
@@ -210,7 +215,7 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
 
 TEST(Pool, RunsAGridOf288Units) {
   asio::io_context io;
-  Pool pool(io, test_pool_options(288));
+  Pool pool(io, patient_options(288));
   TestStream stream(windowed_surface_code(9), Rule::kPlain, 7);
   stream.add({.length = 60});
   run_until(io, [&] { return pool.stats().responsive_units == 288; });
