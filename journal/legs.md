@@ -85,3 +85,11 @@ The last column gives each stream the late share of a random one with d ≤ 15 a
 Acknowledgements took 12.5 ms of the median lag of 15.4, so a quicker last leg could gain little.
 
 By the same draw, half the late share would leave 3 of the first three rows' 31 misses, a quarter 0.4, and a tenth 0.05. So a run holds only if about 0.05% of all rounds are late.
+
+## What a stop leaves
+
+`wide-night`'s stop is **not mended,** and wasn't run again at full size. With all 120 streams at 0.12 of their rates, on four cores of a shared Xeon, we traced the pool. The stop brought about a core-second of work, with the patch below.
+Two windows took a quarter of it: one had no leg yet, and the other's last leg ran twice.
+
+`experiments/fewer-repeats-and-shorter-stops.patch` starts a slow stream's legs sooner, shortens a stream's last batch, and counts urgent work in the wait that narrows grids.
+Together they took the lag after the stop from 226 to 59 ms at the median, and from 369 to 298 at worst. That is one run each, on a machine whose other load changed, so it isn't in the product.
