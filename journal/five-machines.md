@@ -177,3 +177,7 @@ Nothing was wrong, missing or refused. Servers took 10 cores, and generators 2.8
 
 Question: a busy cell now tries a smaller share before it empties a machine, a returned machine has no probation, and nodes take longer turns. Does the first target still hold?
 It is stated for separate machines, whose stalls one host doesn't have.
+
+b4cb4610, once, on Zen 3 machines. **It missed by one stream.** The lag was 12.5 / 30 ms, on 17.5 cores, and the longest gap 0.46 s. Nothing was wrong, missing or refused. The longer turns were taken back afterwards.
+
+That stream has d=51 and never moved. Six of its 262 corrections were late, by at most 85 ms, at 23, 165, 192, 226, 258 and 288 s. The last five are about 31 s apart, which may be a lead. It wasn't traced.
