@@ -153,3 +153,5 @@ Do 25 machines hold now? Both causes need several busy cells.
 7d43702c, seed 7009, once. **It fell behind, and says nothing of those cures.** These were Zen 4 machines, and their hosts took 10 to 51% of about eight of them at any time.
 The others had one idle core before any fault. The median lag was 36 ms and the p99 12 s, and 150 million offers of a round were refused. Nothing was wrong.
 Units took 50 cores on the 24 machines whose logs came back, against 41 on 25 of Zen 5. The report was lost, with the last machine's files.
+
+The question stands, so it is asked once more, of the final code.
