@@ -1079,6 +1079,60 @@ Blind spots: recorded devices never seal, change their noise or run endless shot
 **The question for separate machines:** when all lose power, and with it their page caches, does every acknowledged round, cursor, device position and job count survive, also among hand-overs?
 No kill on one machine shows that. Five servers of two cores, and a client that keeps its power and the record, are the least that can.
 
+### On 4503f2cc, the release's code
+
+Each run was made once, with a fresh seed. Those on one machine had `--hold_s 1`, and shared it with all the suites, at a load of about 80 on 32 cores.
+
+| Run | Seed | Faults | Recorded rounds | Swept rounds | Devices' shots | Jobs | Violations |
+|---|---|---|---|---|---|---|---|
+| Separate machines, `watch --seconds 300 --scale 1` | 9010 | 13 | 596,484 | 19,398,552 | 3,064 | 1 | 0 |
+| Every fault, `--all_threads --scale 0.05`, part 1 of 4 | 9021 | 26 | 842,915 | 1,255,272 | 4,394 | 10 | 0 |
+| Every fault, `--all_threads --scale 0.05`, part 2 of 4 | 9022 | 25 | 822,850 | 1,215,148 | 4,433 | 10 | 0 |
+| Every fault, `--all_threads --scale 0.05`, part 3 of 4 | 9023 | 25 | 942,915 | 1,369,618 | 4,663 | 11 | 0 |
+| Every fault, `--all_threads --scale 0.05`, part 4 of 4 | 9024 | 25 | 774,250 | 1,112,668 | 3,819 | 8 | 0 |
+| A first choice of those, at `--scale 0.02` like the next two | 9011 | 14 | 370,256 | 219,686 | 1,821 | 5 | 0 |
+| `upgrade` from 843e18f | 9012 | 6 | 197,123 | 108,782 | None | 2 | 0 |
+| `--racks` | 9013 | 4 | 143,539 | 63,672 | 640 | 2 | 0 |
+
+The separate machines were virtual, on AMD EPYC without AVX-512, with TLS and `--all_threads`. The sweep had 60,000 rounds and 1.5 million defects a second, which is far below the night.
+All five servers lost power five times: by itself; 2 s after one's link got 80 ms of delay; with three returning, and the other two later and wiped; on slow disks; and for 25 s, past `seal_after_s`.
+One also lost power alone, two were cut off one way, a majority was cut off, and one was paused beside another's lossy link. The record was judged a second time with the six outages' times added, for `majority`.
+
+The job changed generators 155 times, and had 88 moves. Its five counted points had the sweep's shots and errors, and its estimate the same 1,531 runs and rate. Nothing shows how long its two points without a clock ran,
+or that a hand-over was under way at the instant of a power loss. No node logged an error.
+
+### Earlier runs
+
+These were on three shared cores, while the new parts were written.
+
+| Product | Seed | Run | Result |
+|---|---|---|---|
+| 6f8602dd | 9001 | 7 faults, four of them grey | No violation |
+| 6f8602dd | 9002, 9003 | `--racks` and `upgrade`, side by side | **Not judged.** Fifteen nodes starved, and the command's own limit of 280 s ended both. |
+| After 2b6ba04b | 9004, 9006 | The same in turn, with 4 and 7 faults | No violation |
+| The same, and c4656ba0 | 9005, 9007 | `watch` without faults, as rehearsals | No violation |
+| c4656ba0 | 9008 | 26 faults | No violation |
+
+After the first, the new point of splitting went from 1% to 5%, since its undisturbed sweep had taken four minutes. No violation led to any change.
+
+### Earlier releases, on c4656ba0 or just before
+
+- Each of e471366, f6cc9c6 and 843e18f wrote 300 fresh shots on three nodes, and confirmed 100. This build opened each cluster, and gave the saved state and that release's edges for the other 200. The 58 tests on stored data passed.
+- 843e18f's manual was run from its own text, with its own examples: the README's usage, both tutorials, the Python and C++ programs, and the commands for files, sinter, clusters, jobs, plots and analysis. All ran.
+  Its two sample workloads met only `--check`. Its commands for installing, Slurm and benchmarks weren't run.
+
+### Changed tests, by reading
+
+| Test | Verdict |
+|---|---|
+| `test_a_job_gives_a_sweeps_estimate_though_its_lead_is_killed` | As strict. Its finer precision makes the job longer, with the same seed and assertions. |
+| `test_holds.py` and the judge | The rule is the design's. As first landed, one running probe alone could excuse its whole cell. |
+| `if-threads`, and four more tests of splitting that skip the thread sanitizer | The first skips only what starts no thread. The second is less cover, though other tests of splitting stay there. |
+| Splitting's limit on a hang, from 5 to 25 minutes | Looser, but it is no fault test, and no statistic changed. |
+| Two tests of grids in `pool.test.cc`, which now wait for late windows | The same assertions. They no longer meet a repeated window by chance. |
+
+Not checked: the night's load, racks or an upgrade on separate machines; a live upgrade from f6cc9c6; `--replicas 3`; the random restores; the soak; and any latency.
+
 ## What the first ten found
 
 | Finding | State |
