@@ -49,7 +49,7 @@ and it had half the packets of the calmer machines in the fit. So a longer clock
 
 A few streams keep their period, since a producer that waits for each answer would be slowed by it.
 
-In turn on those cores, 843e18f took 126.3, 138.4, 125.6 µs a batch, and this 90.6, 102.6, 106.1. That is 0.81 by the medians, and the aim was 0.6.
+In turn on those cores, on a host so busy that p99 lags reached 610 and 90 ms, 843e18f took 126.3, 138.4, 125.6 µs a batch, and this 90.6, 102.6, 106.1. That is 0.81 by the medians, and the aim was 0.6.
 **None of this was timed on a quiet 32-core machine.** `night.toml` now has turns of 2 ms for 1. Its lag and its CPU, last 1.10 of 843e18f's, weren't measured with them.
 
 ## What is left
