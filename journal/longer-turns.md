@@ -1,6 +1,6 @@
 # Fewer turns, packets and syncs
 
-25 machines [need about a fifth less CPU](many-machines.md#what-holds-it). This looked for it in the node, and **didn't find it**. What was kept saves a node with many small streams a few percent.
+25 machines [need about a fifth less CPU](many-machines.md#what-holds-it). This looked for it in the node, and **didn't find it**. What was kept saves a node with many small streams 1 to 5%.
 
 ## Where it goes
 
@@ -37,20 +37,20 @@ Their hosts took up to 22%, and the median lag was 29 ms. Each figure is the mea
 No mode saves over 3.4%, and single spells had from 0 to 32% of their rounds late. **A machine that is short of cores seems to lengthen its turns by itself:** its threads wait about as long as they run,
 and it had half the packets of the calmer machines in the fit. So a longer clock saves CPU only where there is some to spare. The bound of 2 ms under load stays.
 
-## What was kept
+## On one machine
 
 `bench/batch_cost.py --streams 600`, on four Xeon cores of a shared host, in turn. Each row adds a change.
 
 | | Nodes, µs a batch | With 2,000 slow streams: µs a second for each, on a replica |
 |---|---|---|
 | Before | 146.4, 143.8 | |
-| A frame builds no path, and asks for its file's links without its times | 139.5, 142.4 | 94 |
-| Among 256 streams or more, the period for a load is twice as long. Slow streams wait up to 4 ms, for 2. | 133.4, 139.2 | 87 |
+| Kept: a frame builds no path, and asks for its file's links without its times | 139.5, 142.4 | 94 |
+| Not kept: among 256 streams or more, the period for a load is twice as long. Slow streams wait up to 4 ms, for 2. | 133.4, 139.2 | 87 |
 
-A few streams keep their period, since a producer that waits for each answer would be slowed by it.
+The last row is `experiments/longer-turns.patch`. It saves little of all CPU, and its cost in lag wasn't measured. In it, a few streams keep their period, since a producer that waits for each answer would be slowed by it.
 
-In turn on those cores, on a host so busy that p99 lags reached 610 and 90 ms, 843e18f took 126.3, 138.4, 125.6 µs a batch, and this 90.6, 102.6, 106.1. That is 0.81 by the medians, and the aim was 0.6.
-**None of this was timed on a quiet 32-core machine.** `night.toml` now has turns of 2 ms for 1. Its lag and its CPU, last 1.10 of 843e18f's, weren't measured with them.
+In turn on those cores, on a host so busy that p99 lags reached 610 and 90 ms, 843e18f took 126.3, 138.4, 125.6 µs a batch, and the build **with that patch** 90.6, 102.6, 106.1. That is 0.81 by the medians, and the aim was 0.6. Before both changes, one pair of runs gave 0.82.
+**None of this was timed on a quiet 32-core machine.** The patch gives `night.toml` turns of 2 ms for 1. Its lag and its CPU, last 1.10 of 843e18f's, weren't measured with them.
 
 ## What is left
 
