@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(seamgrid VERSION 0.3.0 LANGUAGES CXX)
+project(seamgrid VERSION 0.4.0 LANGUAGES CXX)
 
 option(SEAMGRID_TESTS "Define the tests and micro-benchmarks (targets `tests` and `perf`)" ON)
 option(SEAMGRID_PYTHON "Define the Python extension module" OFF)

@@ -12,9 +12,10 @@ enum class ClusterVersion : uint32_t {
   k2 = 2,  ///< Random identities, version 2 of the rules, and the formats and messages that came with them.
   k3 = 3,  ///< Racks, and the messages that came with them.
   k4 = 4,  ///< The rule `ensemble`, and the formats and messages that came with it.
+  k5 = 5,  ///< Models of versions above 5, and the formats and messages that came with them.
 };
 
 /// The newest that this program understands.
-constexpr ClusterVersion kProgramVersion = ClusterVersion::k4;
+constexpr ClusterVersion kProgramVersion = ClusterVersion::k5;
 
 }  // namespace seamgrid
