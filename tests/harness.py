@@ -16,6 +16,20 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = Path(os.environ.get("SEAMGRID_PROGRAM", ROOT / "build" / "seamgrid"))
+# Each variable may name a built checkout of that release, in place of the one that scripts/build makes.
+RELEASES = {
+    "e471366": "FIRST_RELEASE",
+    "f6cc9c6": "SECOND_RELEASE",
+    "843e18f": "THIRD_RELEASE",
+    "c689fd7a": "FOURTH_RELEASE",
+}
+
+
+def release(commit: str) -> Path:
+    """An earlier release's checkout, with its build/ and .venv/."""
+    checkout = Path(os.environ.get(RELEASES[commit], ROOT / "build-releases" / commit))
+    assert (checkout / "build" / "seamgrid").exists(), f"run scripts/build-release {commit}"
+    return checkout
 
 
 def seamgrid(

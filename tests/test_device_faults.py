@@ -1,7 +1,6 @@
 """Devices that are killed, while nodes are killed too."""
 
 import json
-import os
 import re
 import signal
 import subprocess
@@ -196,9 +195,6 @@ assert interrupts
     subprocess.run([sys.executable, "-c", script], cwd=ROOT / "tests", timeout=300, check=True)
 
 
-@pytest.mark.skipif(
-    "SECOND_RELEASE" not in os.environ, reason="needs $SECOND_RELEASE, as test_mid_upgrade.py does"
-)
 def test_in_mid_upgrade_devices_work_and_programs_are_refused(tmp_path: Path) -> None:
     nodes, circuit = Cluster(tmp_path / "cluster"), surface_code(3, 200)
     record = circuit.compile_sampler(seed=1).sample(5)

@@ -1,6 +1,5 @@
 """Clusters in which release 0.2.0 runs, or has just run."""
 
-import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,11 +11,6 @@ from harness import PROGRAM, Cluster, free_address, kill, wait_until
 from sweeping import SMALL, Sweep
 from test_renewal_before_an_upgrade import release
 from test_room import noisy_model
-
-pytestmark = pytest.mark.skipif(
-    "SECOND_RELEASE" not in os.environ,
-    reason="needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup",
-)
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 """A certificate that release 0.2.0 replaced stays out after an upgrade and `recover`, if a disk remembers."""
 
-import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -8,17 +7,13 @@ from pathlib import Path
 
 import pytest
 
+import harness
 from harness import Cluster, wait_until
 from test_catalog_disks import disk, put_back, saved_catalog_names, start
 
-pytestmark = pytest.mark.skipif(
-    "SECOND_RELEASE" not in os.environ,
-    reason="needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup",
-)
-
 
 def release(*words: object) -> None:
-    program = Path(os.environ["SECOND_RELEASE"]) / "build" / "seamgrid"
+    program = harness.release("f6cc9c6") / "build" / "seamgrid"
     subprocess.run([program, *map(str, words)], check=True, timeout=600)
 
 
