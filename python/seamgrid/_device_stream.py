@@ -162,9 +162,13 @@ class DeviceStream(SavedOnLeaving):
         if not self._handle.flush(timeout):
             raise self._timed_out(timeout)
 
-    def seal(self) -> None:
-        """Ends the shot under way, unfinished. Its whole rounds are corrected."""
-        self._handle.seal()
+    def seal(self, timeout: float | None = None) -> None:
+        """Ends the shot under way, unfinished. Its whole rounds are corrected.
+
+        After an error has said that they have no room, it drops the unsaved ones. Go on from `position`.
+        """
+        if not self._handle.seal(timeout):
+            raise TimeoutError(f"the seal wasn't acknowledged in {timeout} s")
         self._appended(None)
 
     def close(self, timeout: float | None = None) -> None:
@@ -184,12 +188,8 @@ class DeviceStream(SavedOnLeaving):
         if not self._undelivered:
             return None
         update = Update(self._undelivered[0], self.num_observables)
-        self._on_update(update)
         del self._undelivered[0]
         return update
-
-    def _on_update(self, update: Update) -> None:
-        """It may see one twice."""
 
     def _appended(self, refusal: _core.Refusal | None) -> None:
         if refusal:

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from seamgrid import _core
 from seamgrid._arrays import as_bytes
 from seamgrid._core import Error
-from seamgrid._device_stream import DeviceStream, Update, blocks_when_full
+from seamgrid._device_stream import DeviceStream, blocks_when_full
 from seamgrid._exact_text import exact_text
 from seamgrid.circuits import error_model
 from seamgrid.device import _IN_PROCESS, _Destination
@@ -62,7 +62,6 @@ class Program:
             model = model.with_window(core=core, buffer=buffer)
             compiled = compiled.with_windows_of(model._compiled)
         self._compiled = compiled
-        self._observables = {name: compiled.observables_of(name) for name in blocks}
         self.num_observables = compiled.observable_count
         self.core = model.core
         self.buffer = model.buffer
@@ -71,13 +70,16 @@ class Program:
 
     def with_noise(self, blocks: Mapping[str, stim.Circuit]) -> "Program":
         """The same program with other noise in some blocks. It can resume this one's streams."""
-        changed = copy.copy(self)
-        changed._compiled = self._compiled.with_noise(_core_blocks(blocks, {}), _error_model_of)
-        return changed
+        return self._with(self._compiled.with_noise(_core_blocks(blocks, {}), _error_model_of))
 
     def open(self, *, rule: str | None = None) -> "ProgramRun":
         """Starts a run in this process. `Cluster.open_program` starts one on a cluster."""
         return ProgramRun(self, rule, _IN_PROCESS)
+
+    def _with(self, compiled: _core.Program) -> "Program":
+        changed = copy.copy(self)
+        changed._compiled = compiled
+        return changed
 
 
 class ProgramRun(DeviceStream):
@@ -88,11 +90,12 @@ class ProgramRun(DeviceStream):
     def __init__(self, program: Program, rule: str | None, to: _Destination) -> None:
         blocks = blocks_when_full(to.when_full)
         self._adopt(_core.ProgramRun(program._compiled, to.options(rule)), program.num_observables, blocks)
-        self.program = program
-        # By observable: the latest block that includes it, and the latest whose outcome has been read.
-        self._latest: dict[int, tuple[int, int]] = {}
-        self._known: dict[int, tuple[tuple[int, int], bool]] = {}
-        self._open_shot = 0  # The earlier ones will have no further outcomes.
+        self._first_program = program
+
+    @property
+    def program(self) -> Program:
+        """With the noise that is in use."""
+        return self._first_program._with(self._handle.program())
 
     @property
     def position(self) -> ProgramPosition:
@@ -114,11 +117,7 @@ class ProgramRun(DeviceStream):
     ) -> None:
         """Takes all the measurements of the next block. Otherwise it is as `Device.append_measurements`."""
         sweeps = None if sweep_bits is None else as_bytes(sweep_bits)
-        position = self._handle.position()
-        refusal = self._handle.append(block, as_bytes(measurements), sweeps, at, self._blocks)
-        if not refusal:
-            self._latest |= dict.fromkeys(self.program._observables[block], position)
-        self._appended(refusal)
+        self._appended(self._handle.append(block, as_bytes(measurements), sweeps, at, self._blocks))
 
     def set_noise(self, block: str | Program, circuit: stim.Circuit | None = None) -> None:
         """Decodes a block by the noise of `circuit`: in its next use, and in the windows under way.
@@ -127,7 +126,6 @@ class ProgramRun(DeviceStream):
         """
         program = block if isinstance(block, Program) else self.program.with_noise({block: circuit})
         self._handle.set_noise(program._compiled)
-        self.program = program
 
     def outcome(self, observable: int) -> bool | None:
         """That of the latest block which includes the observable, or None if it isn't final yet.
@@ -147,16 +145,9 @@ class ProgramRun(DeviceStream):
         return value
 
     def _outcome(self, observable: int) -> bool | None:
-        if (latest := self._latest.get(observable)) is None:
+        if not 0 <= observable < self.num_observables:
             raise Error(f"no block that this run has appended includes observable {observable}")
-        position, value = self._known.get(observable, (None, None))
-        if position == latest:
-            return value
-        if latest[0] < self._open_shot:
-            raise Error(f"shot {latest[0]} failed or was sealed before observable {observable} was final")
-        return None
-
-    def _on_update(self, update: Update) -> None:
-        for block, observable, value in update.outcomes:
-            self._known[observable] = (update.shot, block), value
-        self._open_shot = update.shot + (update.failed or update.sealed)
+        # The update that Ctrl-C kept from a read is still to be read, if it is the one.
+        if any(each[1] == observable for update in self._undelivered for each in update.outcomes()):
+            return None
+        return self._handle.outcome(observable)

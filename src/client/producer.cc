@@ -108,15 +108,39 @@ Round ProducerHandle::acknowledged() {
   return status().acknowledged;
 }
 
+Position ProducerHandle::acknowledged_until() {
+  const Lock lock(mutex_);
+  return status().acknowledged_until;
+}
+
+bool ProducerHandle::vouches_for(const Position& end) {
+  // They depend on the rest of their last window, or on the end of its shot if that comes first.
+  const Round window_end = end.round_in_shot == 0 ? 0 : end.round_in_shot + model_->windowing().buffer;
+  const auto decides = [&](const Position& own) {
+    return std::tie(own.shot, own.round_in_shot) >= std::tie(end.shot, window_end);
+  };
+  const Lock lock(mutex_);
+  const Status& status = this->status();
+  if (decides(status.acknowledged_until)) return true;
+  check(status.failure);
+  if (knows_last_ && !decides(this->end())) throw Error("{}: a newer producer has opened it", title());
+  return false;
+}
+
 Round ProducerHandle::refused() {
   const Lock lock(mutex_);
   return status().refused;
 }
 
-std::optional<Refusal> ProducerHandle::refusal() {
-  const Status& status = status_for_appending();
+void ProducerHandle::check_open(const Status& status) const {
+  check(status.failure);
   if (closing_ || status.state == State::kClosed)
     throw Error("{} is closed, and takes no more rounds", title());
+}
+
+std::optional<Refusal> ProducerHandle::refusal() {
+  const Status& status = status_for_appending();
+  check_open(status);
   if (sealing(status)) return Refusal{end().round, "a seal isn't yet acknowledged", milliseconds(10)};
   if (const auto& refused = status.refusal) {
     return Refusal{refused->first_round, refused->bound, milliseconds(refused->retry_after_ms)};
@@ -157,8 +181,8 @@ std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {
 void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_back,
                           ProducerCore::Code code) {
   const Lock lock(mutex_);
-  const std::optional<Refusal> refused = refusal();
-  if (!knows_last_) throw Error("{}: {}", title(), refused->bound);
+  check_open(status());
+  if (!knows_last_) throw Error("{}: a seal isn't yet acknowledged", title());
   std::optional<Extent> previous = last_;
   for (const RoundBatch& batch : batches) check_batch(std::exchange(previous, batch.extent), batch);
   for (const RoundBatch& batch : batches) send(batch, code);
@@ -213,10 +237,17 @@ void ProducerHandle::abandon() {
 }
 
 std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
+  // An earlier call may have timed out.
+  const auto is_needless = [&](const Status& status) {
+    if (sealing(status)) return closing_ || !and_close;
+    return status.state == State::kClosed ||
+           (!and_close && status.state == State::kOpen && status.failure.empty() &&
+            status.settled_cost == taken_cost_ && end().round_in_shot == 0);
+  };
   bool asked = false;
   std::optional<Position> sealed_at;
   wait(timeout, [&] {
-    if (!asked && (status().state != State::kClosed || sealing(status()))) {
+    if (!asked && !is_needless(status())) {
       abandoned_ = drops_unsaved(and_close);
       const Status& status = abandoned_ ? this->status() : status_for_appending();
       check(status.failure);
@@ -233,6 +264,7 @@ std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
       check(status.failure);
     } else {
       sealed_at = end();
+      held_back_ = 0;
       abandoned_ = false;
     }
     return sealed_at.has_value();

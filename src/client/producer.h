@@ -42,6 +42,11 @@ class ProducerHandle final : public StreamHandle {
 
   /// The last batch that the stream has or that was taken. It is unchanged until a seal is acknowledged.
   std::optional<Extent> last();
+  /// Unlike `acknowledged`, it also moves with a seal that adds no round.
+  Position acknowledged_until();
+  /// Whether it is known that the corrections up to `end` are of this producer's rounds, and not of a
+  /// successor's. Throws `Error` if that will never be so.
+  bool vouches_for(const Position& end);
   /// Whether a seal was asked for and isn't yet acknowledged, as after a timeout.
   bool is_sealing();
   /// Whether the next seal will drop what is unacknowledged.
@@ -83,6 +88,7 @@ class ProducerHandle final : public StreamHandle {
     return status.refusal && status.refusal->is_hopeless && !sealing(status);
   }
   bool drops_unsaved(bool and_close);
+  void check_open(const Status& status) const;
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();
   void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch);

@@ -129,6 +129,7 @@ void CircuitConverter::end_shot(const Measurements& rest, Outbox& outbox) {
   }
   const Round length = length_ == kEndless ? steps_.length_of(total) : length_;
   take(rest);
+  if (length_ == kEndless) convert(kEndless, steps_.endless_lookahead(), outbox);
   SG_CHECK(convert(length, 0, outbox));
 }
 
@@ -158,8 +159,11 @@ void CircuitConverter::forget_shot() {
   std::ranges::fill(parities_, 0);
 }
 
-void CircuitConverter::seal(Outbox& outbox) {
+void CircuitConverter::give_held_rounds(Outbox& outbox) {
   if (taken() != 0) convert(length_, 0, outbox);
+}
+
+void CircuitConverter::forget_from(Round /*end*/) {
   tape_.advance(tape_.held());
   forget_shot();
 }

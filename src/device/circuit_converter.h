@@ -24,7 +24,8 @@ class CircuitConverter final : public Converter {
   uint64_t converted() const override { return converted_; }
   Bytes state() const override;
   void restore(ByteView state, const Extent& last) override;
-  void seal(Outbox& outbox) override;
+  void give_held_rounds(Outbox& outbox) override;
+  void forget_from(Round end) override;
 
  private:
   /// Puts the piece on the tape. Returns the sweep bits of the shots after the one that is then under way.

@@ -13,9 +13,10 @@ class ClusterLine final : public Line {
       : name_(options.stream),
         producer_(options.cluster->open_producer_handle(
             options.stream, model, {.rule = options.rule, .low_latency = options.low_latency})),
-        consumer_(options.cluster->open_consumer_handle(options.stream, {}, std::move(on_readable))) {
+        consumer_(options.cluster->open_consumer_handle(options.stream, {}, on_readable)) {
     if (consumer_->model().bytes() != model.bytes())
       throw Error("{} has an earlier release's model, so it is no device's", producer_->title());
+    producer_->watch([on_readable = std::move(on_readable)](Round) { on_readable(); });
   }
 
   std::optional<Refusal> wait_for_room(Duration timeout) override {
@@ -44,26 +45,38 @@ class ClusterLine final : public Line {
       has_switched_ = true;
     };
   }
-  bool close(Duration timeout) override {
-    const Time deadline = Clock::now() + timeout;
-    return producer_->recheck_room(timeout) && producer_->seal(true, deadline - Clock::now());
+  bool close(Duration timeout) override { return producer_->seal(true, timeout).has_value(); }
+  std::optional<CorrectionBatch> read() override {
+    if (!unvouched_) unvouched_ = consumer_->read(Duration::zero());
+    if (!unvouched_) producer_->next();  // It throws if the producer was fenced.
+    if (!unvouched_ || !producer_->vouches_for(unvouched_->extent.end())) return std::nullopt;
+    return std::exchange(unvouched_, std::nullopt);
   }
-  std::optional<CorrectionBatch> read() override { return consumer_->read(Duration::zero()); }
-  bool finished() override { return consumer_->finished(); }
+  bool finished() override {
+    // A successor may have closed the stream without this one's last rounds.
+    return !unvouched_ && consumer_->finished() && producer_->flush(Duration::zero());
+  }
 
   bool saves() const override { return !process_.inherited(); }
   Past past() override {
     const roundlog::SavedCursor saved = consumer_->saved();
     const ByteView state = saved.state.view();
     cursor_ = {saved.progress.position, Bytes(state.begin(), state.end())};
-    Past past{producer_->last(), cursor_};
+    Past past{cursor_};
     for (const Blob& note : producer_->read_notes(saved.progress.first_needed)) {
       const std::optional<NamedModel> named = named_model(note.view());
-      named ? named_until_[named->side].store(past.last->end().round) : past.notes.push_back(note);
+      named ? named_until_[named->side].store(producer_->next().round) : past.notes.push_back(note);
     }
     return past;
   }
-  Round acknowledged() override { return producer_->acknowledged(); }
+  std::optional<Extent> last() override { return producer_->last(); }
+  Position acknowledged_until() override { return producer_->acknowledged_until(); }
+  bool recheck_room(Duration timeout) override { return producer_->recheck_room(timeout); }
+  bool abandoned(bool and_close) override { return producer_->abandoned(and_close); }
+  bool drop_unsaved() override {
+    producer_->abandon();
+    return producer_->seal(false, Duration::zero()).has_value();
+  }
   void confirm(const Cursor& cursor) override {
     const std::lock_guard lock(mutex_);
     consumer_->confirm(cursor, /*is_bare=*/true);
@@ -110,6 +123,8 @@ class ClusterLine final : public Line {
   const StreamName name_;
   OwnedHandle<ProducerHandle> producer_;
   OwnedHandle<ConsumerHandle> consumer_;
+
+  std::optional<CorrectionBatch> unvouched_;  ///< The reader's.
 
   // The writer's.
   std::optional<NamedModel> named_;

@@ -18,7 +18,8 @@ Record unpack_record(ByteView bytes) {
     format = unpack<decltype(format)>(bytes);
   } catch (const Error&) {  // It is told of below.
   }
-  if (std::get<0>(format) == kFormat) return unpack<Record>(bytes);
+  if (std::get<0>(format) == kFormat || std::get<0>(format) == kProgramCursorFormat)
+    return unpack<Record>(bytes);
   if (std::get<0>(format) >> 8 == kFormat >> 8)
     throw Error("a later release's device has used it; upgrade this one");
   throw Error("its cursor or its rounds aren't a device's");
@@ -48,10 +49,16 @@ Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Con
 
 void Core::resume(const Past& past) {
   read_until_ = past.cursor.position;
-  if (read_until_ != Position{} || !past.cursor.state.empty())
+  // Between shots, `recover` may have left a cursor without its state.
+  if (read_until_.round_in_shot != 0 || !past.cursor.state.empty())
     saved_ = unpack_record<SavedState>(past.cursor.state);
-  if (read_until_.round_in_shot != 0) interpreter_->restore(saved_.interpreter);
-  const Position end = past.last ? past.last->end() : Position{};
+  saved_.format = interpreter_->format();
+  interpreter_->start_shot();
+  if (read_until_.round_in_shot == 0) saved_.failed = false;
+  if (read_until_.round_in_shot != 0 || !saved_.interpreter.empty())
+    interpreter_->restore(saved_.interpreter);
+  const std::optional<Extent> last_batch = line_->last();
+  const Position end = last_batch ? last_batch->end() : Position{};
   std::deque<Reading> readings;
   Note last{.end = read_until_.round};
   for (const Blob& bytes : past.notes) {
@@ -64,8 +71,9 @@ void Core::resume(const Past& past) {
     last = std::move(note);
   }
   if (last.end != end.round) throw Error("its unread rounds from {} on aren't a device's", last.end);
-  if (end.round_in_shot != 0) converter_->restore(last.converter, *past.last);
-  outbox_.emplace(*line_, *converter_, model_->windowing(), past.last, std::move(readings));
+  if (end.round_in_shot != 0) converter_->restore(last.converter, *last_batch);
+  for (const Reading& reading : readings) converter_->recall(reading);
+  outbox_.emplace(*line_, *converter_, model_->windowing(), std::move(readings));
 }
 
 Core::~Core() {
@@ -76,6 +84,7 @@ Core::~Core() {
 
 void Core::send_or_report() {
   const std::lock_guard lock(writing_);
+  if (is_dropping_) return;
   DevicePosition kept;
   std::string reason = "their rounds aren't whole, or depend on what follows";
   try {
@@ -93,12 +102,52 @@ void Core::send_or_report() {
              stderr);
 }
 
-void Core::use_model(const Model& model) {
-  const std::lock_guard one_at_a_time(preparing_);
+void Core::use_model(const Model& model, const std::function<void()>& on_use) {
+  std::unique_lock one_at_a_time(preparing_, std::defer_lock);
+  readable_.wait(
+      kNoTimeout, [&] { return one_at_a_time.try_lock(); }, check_interrupt_);
   const std::function<void()> use = line_->prepare(model);
-  const std::lock_guard lock(writing_);
+  const std::unique_lock lock = lock_writer();
   outbox_->send();
   use();
+  on_use();
+}
+
+bool Core::knows_end() {
+  if (is_dropping_ && line_->drop_unsaved()) {
+    outbox_->rewind();
+    is_dropping_ = false;
+  }
+  return !is_dropping_;
+}
+
+std::unique_lock<std::mutex> Core::lock_writer() {
+  std::unique_lock lock(writing_);
+  if (knows_end()) return lock;
+  throw Error("stream \"{}\": the position isn't known until the seal is acknowledged; call seal again",
+              name_);
+}
+
+bool Core::seal(bool and_close, Duration timeout) {
+  const Time deadline = Clock::now() + std::min(timeout, kNoTimeout);
+  if (!line_->recheck_room(deadline - Clock::now())) return false;
+  std::unique_lock lock(writing_);
+  is_dropping_ = is_dropping_ || line_->abandoned(and_close);
+  if (!is_dropping_) outbox_->seal();
+  const bool was_closed = std::exchange(is_closed_, is_closed_ || and_close);
+  lock.unlock();
+  const auto is_sealed = [this] {
+    const std::lock_guard again(writing_);
+    return knows_end();
+  };
+  try {
+    return readable_.wait(deadline - Clock::now(), is_sealed, check_interrupt_) &&
+           (!and_close || line_->close(deadline - Clock::now()));
+  } catch (const Error&) {
+    lock.lock();
+    is_closed_ = was_closed;
+    throw;
+  }
 }
 
 void Core::on_readable() {
@@ -136,21 +185,21 @@ std::optional<Update> Core::next_update() {
   unread_.first = extent.end();
   unread_.rounds -= extent.rounds;
 
-  if (extent.first.round_in_shot == 0) {
-    interpreter_->start_shot();
-    saved_.failed = false;
-  }
   update.failed = saved_.failed |= unread_failed_;
   outbox_->take_readings(extent.end().round, readings_);
   interpreter_->follow(readings_, update);
   read_until_ = extent.end();
+  if (update.ends_shot()) {
+    interpreter_->start_shot();
+    saved_.failed = false;
+  }
   is_confirmed_ = false;
   return update;
 }
 
 void Core::confirm() {
   if (!line_->saves()) return;
-  saved_.interpreter = read_until_.round_in_shot != 0 ? interpreter_->state() : Bytes();
+  saved_.interpreter = interpreter_->state();
   line_->confirm({read_until_, pack(saved_)});
   is_confirmed_ = true;
 }
@@ -163,12 +212,12 @@ DeviceStream::~DeviceStream() = default;
 const Model& DeviceStream::model() const { return *core_->model_; }
 
 DevicePosition DeviceStream::position() const {
-  const std::lock_guard lock(core_->writing_);
+  const std::unique_lock lock = core_->lock_writer();
   return core_->position();
 }
 
 DevicePosition DeviceStream::acknowledged() const {
-  const std::lock_guard lock(core_->writing_);
+  const std::unique_lock lock = core_->lock_writer();
   return core_->outbox_->acknowledged();
 }
 
@@ -241,16 +290,8 @@ void DeviceStream::save_or_report() noexcept {
   if (core_->line_->saves()) core_->line_->save_or_report();
 }
 
-void DeviceStream::seal() {
-  const std::lock_guard lock(core_->writing_);
-  core_->converter_->seal(*core_->outbox_);
-  core_->outbox_->seal();
-}
+bool DeviceStream::seal(Duration timeout) { return core_->seal(false, timeout); }
 
-bool DeviceStream::close(Duration timeout) {
-  core_->is_closed_ = true;
-  seal();
-  return core_->line_->close(std::min(timeout, kNoTimeout));
-}
+bool DeviceStream::close(Duration timeout) { return core_->seal(true, timeout); }
 
 }  // namespace seamgrid

@@ -12,16 +12,21 @@ class Interpreter {
 
   /// Throws `Error` if one that was read back is malformed.
   virtual void check(const Reading& reading) const = 0;
+  /// Called at first, and whenever a shot has ended.
   virtual void start_shot() = 0;
   /// Completes the next update, which has its extent and edges, and knows whether it failed.
   virtual void follow(std::span<const Reading> readings, Update& update) = 0;
-  /// Enough to go on in mid-shot.
+  /// Enough to go on from the last update.
   virtual Bytes state() const = 0;
+  /// Of a cursor with that state.
+  virtual uint32_t format() const { return kFormat; }
   /// Throws `Error` if the state is malformed.
   virtual void restore(ByteView state) = 0;
 };
 
 /// measurements -> converter -> outbox -> line -> interpreter -> updates
+///
+/// Invariant: once all is saved, it answers as one would that opened the stream again.
 class Core {
  public:
   /// Goes on from whatever the stream holds.
@@ -34,7 +39,7 @@ class Core {
   std::optional<Refusal> append(const std::optional<DevicePosition>& at, Duration timeout,
                                 const Convert& convert) {
     if (std::optional<Refusal> refusal = line_->wait_for_room(timeout)) return refusal;
-    const std::lock_guard lock(writing_);
+    const std::unique_lock lock = lock_writer();
     if (is_closed_) throw Error("the device is closed, and takes no more measurements");
     if (at) check_position(*at);
     convert(static_cast<Own&>(*converter_), *outbox_);
@@ -43,11 +48,24 @@ class Core {
   }
   template <class Own, class Use>
   auto with_converter(const Use& use) {
-    const std::lock_guard lock(writing_);
+    const std::unique_lock lock = lock_writer();
     return use(static_cast<Own&>(*converter_));
   }
-  /// See rounds/named_model.h.
-  void use_model(const Model& model);
+  /// For measurements that an earlier device took, so it needs no room.
+  template <class Own, class Convert>
+  void convert_again(const Convert& convert) {
+    const std::unique_lock lock = lock_writer();
+    convert(static_cast<Own&>(*converter_), *outbox_);
+    outbox_->send();
+  }
+  /// Calls `use(interpreter, the next update's round, whether its shot has failed)`.
+  template <class Own, class Use>
+  auto with_interpreter(const Use& use) {
+    const std::lock_guard lock(reading_);
+    return use(static_cast<const Own&>(*interpreter_), read_until_.round, saved_.failed);
+  }
+  /// See rounds/named_model.h. `on_use` is called in the same step as it takes effect.
+  void use_model(const Model& model, const std::function<void()>& on_use);
 
  private:
   friend DeviceStream;
@@ -57,9 +75,14 @@ class Core {
   /// Says on standard error what can't be sent, unless it has said just that before.
   void send_or_report();
   void send() {
-    const std::lock_guard lock(writing_);
+    const std::unique_lock lock = lock_writer();
     outbox_->send();
   }
+  bool seal(bool and_close, Duration timeout);
+  /// False while a seal is finding out where the stream ends. Needs `writing_`.
+  bool knows_end();
+  /// Takes `writing_`. Throws `Error` unless it `knows_end`.
+  std::unique_lock<std::mutex> lock_writer();
   DevicePosition position() const { return {outbox_->next().shot, converter_->taken()}; }
   void check_position(const DevicePosition& given) const;
   std::optional<Update> next_update();
@@ -71,14 +94,15 @@ class Core {
   ChangeSignal readable_;
   const Fd event_;
   std::atomic<bool> signals_event_ = false;  ///< Only if it was asked for, since that takes a system call.
-  std::atomic<bool> is_closed_ = false;
   const std::unique_ptr<Line> line_;
-  std::mutex preparing_;  ///< Held throughout `use_model`.
+  std::mutex preparing_;  ///< Held throughout `use_model`. Nobody blocks on it, so that Ctrl-C works.
 
-  std::mutex writing_;  ///< Guards these three. Nobody waits for anything else while holding either lock.
+  std::mutex writing_;  ///< Guards these five. Nobody waits for anything else while holding either lock.
   const std::unique_ptr<Converter> converter_;
   std::optional<Outbox> outbox_;
   DevicePosition reported_;
+  bool is_closed_ = false;
+  bool is_dropping_ = false;  ///< See `Line::drop_unsaved`.
 
   std::mutex reading_;  ///< Guards the rest.
   const std::unique_ptr<Interpreter> interpreter_;
@@ -88,7 +112,7 @@ class Core {
   std::vector<Reading> readings_;
   Position read_until_;
   bool is_confirmed_ = true;
-  SavedState saved_{.format = kFormat};
+  SavedState saved_;
 };
 
 }  // namespace seamgrid::device

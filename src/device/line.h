@@ -6,7 +6,6 @@ namespace seamgrid::device {
 
 /// What earlier devices have left in a stream.
 struct Past {
-  std::optional<Extent> last;  ///< Its last batch.
   Cursor cursor;
   std::vector<Blob> notes;  ///< From the cursor on.
 };
@@ -24,7 +23,7 @@ class Line {
   virtual std::function<void()> prepare(const Model& model) = 0;
   /// No shot is under way.
   virtual bool close(Duration timeout) = 0;
-  /// Never waits.
+  /// Never waits. It gives only corrections of rounds that this line took, or found on opening.
   virtual std::optional<CorrectionBatch> read() = 0;
   virtual bool finished() = 0;
 
@@ -32,7 +31,14 @@ class Line {
 
   virtual bool saves() const { return false; }
   virtual Past past() { return {}; }
-  virtual Round acknowledged() { return 0; }
+  virtual std::optional<Extent> last() { return {}; }
+  virtual Position acknowledged_until() { return {}; }
+  /// Call it before sealing or closing.
+  virtual bool recheck_room(Duration /*timeout*/) { return true; }
+  virtual bool abandoned(bool /*and_close*/) { return false; }
+  /// Seals the shot in which the saved rounds end, and gives up all others. It never waits: call it until it
+  /// returns true, and take nothing meanwhile.
+  virtual bool drop_unsaved() { return true; }
   virtual void confirm(const Cursor& /*cursor*/) {}
   virtual bool flush(Duration /*timeout*/) { return true; }
   virtual void before_saving(const std::function<void()>& /*hand_over*/) {}
@@ -40,7 +46,7 @@ class Line {
   virtual void save_or_report() {}
 };
 
-// Each calls `on_readable`, on any thread, when `read` or `finished` may have changed.
+// Each calls `on_readable`, on any thread, when `read`, `finished` or `drop_unsaved` may have changed.
 
 /// It decodes in `read`, with the code of a node's units.
 std::unique_ptr<Line> open_local_line(const Model& model, const DeviceOptions& options,

@@ -9,6 +9,8 @@ namespace seamgrid::device {
 
 /// Starts both records. Its last digit is their version.
 constexpr uint32_t kFormat = 0xDE71CE01;
+/// Starts a program's cursor, which c689fd7a would misread.
+constexpr uint32_t kProgramCursorFormat = 0xDE71CE02;
 
 /// What the measurements say that no detection event does.
 struct Reading {
@@ -36,7 +38,7 @@ struct SavedState {
   uint32_t format = 0;
   Bytes user;
   bool failed = false;
-  Bytes interpreter;  ///< Its state, unless the cursor is between shots.
+  Bytes interpreter;  ///< Its state. Between shots it may be left out.
   SG_FIELDS(format, user, failed, interpreter)
 };
 

@@ -15,15 +15,24 @@ constexpr Duration kLongestGathering = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Outbox::Outbox(Line& line, const Converter& converter, const Windowing& windowing,
-               const std::optional<Extent>& last, std::deque<Reading> readings)
-    : line_(line),
-      converter_(converter),
-      windowing_(windowing),
-      next_(last ? last->end() : Position{}),
-      open_{.first = next_, .shot_length = last ? last->shot_length : kEndless},
-      ends_{{next_.round, {next_.shot, converter.converted()}}},
-      sent_readings_(std::move(readings)) {}
+Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, std::deque<Reading> readings)
+    : line_(line), converter_(converter), windowing_(windowing), sent_readings_(std::move(readings)) {
+  rewind();
+}
+
+void Outbox::rewind() {
+  const std::optional<Extent> last = line_.last();
+  next_ = last ? last->end() : Position{};
+  if (next_.round_in_shot == 0) converter_.forget_from(next_.round);
+  open_ = {.first = next_, .shot_length = last ? last->shot_length : kEndless};
+  rounds_.clear();
+  note_.readings.clear();
+  unsent_.clear();
+  completes_window_ = false;
+  ends_ = {{next_, {next_.shot, converter_.converted()}}};
+  const std::lock_guard lock(mutex_);
+  std::erase_if(sent_readings_, [&](const Reading& reading) { return reading.round >= next_.round; });
+}
 
 void Outbox::note(Reading reading) {
   reading.round = next_.round;
@@ -36,15 +45,10 @@ void Outbox::add_round(std::span<const uint32_t> items, Round shot_length) {
   open_.rounds++;
   open_.shot_length = shot_length;
   next_.round++;
-  if (++next_.round_in_shot == shot_length) {
-    next_ = {next_.round, next_.shot + 1, 0};
-    window_end_ = 0;
-  } else if (next_.round_in_shot > window_end_ && windowing_.core != 0) {
-    const Round past_buffer =
-        next_.round_in_shot - std::min<Round>(windowing_.buffer, next_.round_in_shot - 1);
-    window_end_ = windowing_.buffer + (past_buffer + windowing_.core - 1) / windowing_.core * windowing_.core;
-  }
-  completes_window_ |= next_.round_in_shot == window_end_;
+  if (++next_.round_in_shot == shot_length) next_ = {next_.round, next_.shot + 1, 0};
+  const Round in_shot = next_.round_in_shot;
+  completes_window_ |= in_shot == 0 || (windowing_.core != 0 && in_shot > windowing_.buffer &&
+                                        (in_shot - windowing_.buffer) % windowing_.core == 0);
 }
 
 void Outbox::cut_if_large() {
@@ -79,9 +83,7 @@ void Outbox::cut() {
     note_.converter = is_mid_shot ? converter_.state() : Bytes();
     if (open_.rounds != 0) append_note(pack(note_), code);
     acknowledged();
-    // A bare seal adds no round, so it counts as acknowledged only with the next batch.
-    ends_.push_back(
-        {next_.round + (open_.rounds == 0 ? 1 : 0), {next_.shot, is_mid_shot ? converter_.converted() : 0}});
+    ends_.push_back({next_, {next_.shot, is_mid_shot ? converter_.converted() : 0}});
     last_sent_ = Clock::now();
   }
   {
@@ -96,13 +98,15 @@ void Outbox::cut() {
 }
 
 void Outbox::seal() {
+  converter_.give_held_rounds(*this);
   open_.sealed = next_.round_in_shot != 0;
   next_ = open_.end();
+  converter_.forget_from(next_.round);
   send();
 }
 
 DevicePosition Outbox::acknowledged() {
-  const Round saved = line_.acknowledged();
+  const Position saved = line_.acknowledged_until();
   while (ends_.size() > 1 && ends_[1].first <= saved) ends_.pop_front();
   return ends_.front().second;
 }

@@ -25,16 +25,22 @@ class Converter {
   virtual Bytes state() const = 0;
   /// That round ended `last`. Throws `Error` if the state is malformed, or of another circuit.
   virtual void restore(ByteView state, const Extent& last) = 0;
-  /// Gives the rounds that it can of those that it holds, and forgets the shot.
-  virtual void seal(Outbox& outbox) = 0;
+  /// On opening, it is shown each reading that no update has covered.
+  virtual void recall(const Reading& /*reading*/) {}
+  /// Gives the rounds that it can of those that it holds, since the shot will get no more.
+  virtual void give_held_rounds(Outbox& outbox) = 0;
+  /// The stream now ends between shots, before that round. All that was taken beyond is gone.
+  virtual void forget_from(Round end) = 0;
 };
 
 /// Gathers rounds into batches. It sends one when that lets a window be decoded, or has long waited.
 class Outbox {
  public:
   /// `readings` are those of the stream's rounds that no update has covered.
-  Outbox(Line& line, const Converter& converter, const Windowing& windowing,
-         const std::optional<Extent>& last, std::deque<Reading> readings);
+  Outbox(Line& line, Converter& converter, const Windowing& windowing, std::deque<Reading> readings);
+
+  /// Goes on from the line's last batch, and forgets all that came after it.
+  void rewind();
 
   /// Where the next round goes.
   const Position& next() const { return next_; }
@@ -60,18 +66,17 @@ class Outbox {
   void cut();
 
   Line& line_;
-  const Converter& converter_;
+  Converter& converter_;
   const Windowing windowing_;
   Position next_;
   Extent open_;  ///< Of `rounds_`. Invariant: it ends at `next_`.
   RoundLists rounds_;
   Note note_{.format = kFormat};
   std::deque<RoundBatch> unsent_;
-  Round window_end_ = 0;  ///< Of the shot's next window.
   bool completes_window_ = false;
   Time last_sent_;
   /// Where each batch ends. Invariant: the first is acknowledged.
-  std::deque<std::pair<Round, DevicePosition>> ends_;
+  std::deque<std::pair<Position, DevicePosition>> ends_;
 
   std::mutex mutex_;
   std::deque<Reading> sent_readings_;  ///< Guarded by it.

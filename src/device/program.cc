@@ -10,6 +10,7 @@ namespace {
 
 using device::CompiledProgram;
 using device::ProgramConverter;
+using device::ProgramInterpreter;
 
 std::shared_ptr<const CompiledProgram> compile(std::span<const Block> blocks,
                                                const ErrorModelOf& error_model_of) {
@@ -18,6 +19,13 @@ std::shared_ptr<const CompiledProgram> compile(std::span<const Block> blocks,
   } catch (const Error& error) {
     throw Error("the program: {}", error.what());
   }
+}
+
+std::unique_ptr<device::Core> make_core(const std::shared_ptr<const CompiledProgram>& program,
+                                        const Model& model, const DeviceOptions& options) {
+  if (options.cluster != nullptr) check_progress_fits_cursor(*program);
+  return std::make_unique<device::Core>(model, options, std::make_unique<ProgramConverter>(program),
+                                        std::make_unique<ProgramInterpreter>(program));
 }
 
 }  // namespace
@@ -53,17 +61,41 @@ std::vector<uint32_t> Program::observables_of(std::string_view block) const {
 uint32_t Program::held_back() const { return compiled_->cover.reach.after; }
 
 ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
-    : DeviceStream(std::make_unique<device::Core>(program.model(), options,
-                                                  std::make_unique<ProgramConverter>(program.compiled_),
-                                                  make_program_interpreter(program.compiled_))),
-      program_(program.compiled_) {
+    : DeviceStream(make_core(program.compiled_, program.model(), options)),
+      program_(program.compiled_),
+      in_use_(program) {
   if (program.noise_) set_noise(program);
+  core_->convert_again<ProgramConverter>(std::mem_fn(&ProgramConverter::give_ready_rounds));
 }
 
 void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
-  core_->use_model(program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model());
+  core_->use_model(program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model(),
+                   [&] { in_use_ = program; });
+}
+
+Program ProgramRun::program() const {
+  return core_->with_converter<ProgramConverter>([&](auto&) { return in_use_; });
+}
+
+std::optional<bool> ProgramRun::outcome(uint32_t observable) const {
+  const auto no_block = [&] {
+    return Error("no block that this run has appended includes observable {}", observable);
+  };
+  if (observable >= program_->observables) throw no_block();
+  const Round noted_until = core_->with_converter<ProgramConverter>(
+      [&](auto& converter) { return converter.noted_until(observable); });
+  return core_->with_interpreter<ProgramInterpreter>(
+      [&](const ProgramInterpreter& interpreter, Round read_until, bool has_failed) -> std::optional<bool> {
+        if (noted_until != ProgramConverter::kDropped) {
+          if (read_until < noted_until) return std::nullopt;
+          if (!interpreter.has_met(observable)) throw no_block();
+          const std::optional<bool> value = interpreter.outcome(observable);
+          if (value || (!has_failed && interpreter.is_under_way(observable))) return value;
+        }
+        throw Error("its shot failed or was sealed before observable {} was final", observable);
+      });
 }
 
 std::optional<Refusal> ProgramRun::append(std::string_view block, const Measurements& measurements,

@@ -56,9 +56,16 @@ class ProgramRun final : public DeviceStream {
   /// The windows that aren't yet whole are decoded by the noise of this program, which came from the run's
   /// own by `with_noise`. On a cluster it waits until that is saved, and throws as `Client`'s methods do.
   void set_noise(const Program& program);
+  /// With the noise that is in use.
+  Program program() const;
+
+  /// That of the latest block which includes the observable, once an update has had it, here or in an earlier
+  /// run of the stream. Throws `Error` if there is no such block, or if its shot failed or was sealed first.
+  std::optional<bool> outcome(uint32_t observable) const;
 
  private:
   const std::shared_ptr<const device::CompiledProgram> program_;
+  Program in_use_;  ///< Guarded as the converter is.
 };
 
 }  // namespace seamgrid

@@ -101,8 +101,10 @@ class DeviceStream {
   void save();
   /// Says so on standard error instead.
   void save_or_report() noexcept;
-  /// Ends the shot under way, unfinished. Its whole rounds are corrected.
-  void seal();
+  /// Ends the shot under way, unfinished. Its whole rounds are corrected. It waits only after an error has
+  /// said that they can't be saved: it then drops those that aren't, and `position` says where to go on.
+  /// False on a timeout.
+  bool seal(Duration timeout = kNoTimeout);
   /// Seals, and ends the stream for good. Its updates stay readable. False on a timeout.
   bool close(Duration timeout = kNoTimeout);
 

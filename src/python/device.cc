@@ -82,7 +82,12 @@ void bind_stream(nb::module_& module) {
             return wait_for(timeout, [&](Duration time) { return self.close(time); });
           },
           nb::arg().none())
-      .def("seal", &DeviceStream::seal)
+      .def(
+          "seal",
+          [](DeviceStream& self, Seconds timeout) {
+            return wait_for(timeout, [&](Duration time) { return self.seal(time); });
+          },
+          nb::arg().none())
       .def("save", &save, nb::arg("already_raising"));
 }
 

@@ -24,12 +24,13 @@ void bind_program(nb::module_& module) {
             return self.with_noise(blocks, error_model_of);
           },
           WithoutGil())
-      .def("observables_of", &Program::observables_of)
       .def_prop_ro("observable_count", &Program::observable_count)
       .def_prop_ro("held_back", &Program::held_back);
   nb::class_<ProgramRun, DeviceStream>(module, "ProgramRun")
       .def(nb::init<const Program&, const DeviceOptions&>(), WithoutGil())
-      .def("set_noise", &ProgramRun::set_noise)
+      .def("set_noise", &ProgramRun::set_noise, WithoutGil())
+      .def("program", &ProgramRun::program)
+      .def("outcome", &ProgramRun::outcome)
       .def(
           "append",
           [](ProgramRun& self, std::string_view block, const BitArray& bits,

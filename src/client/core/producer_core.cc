@@ -115,6 +115,7 @@ bool ProducerCore::advance(Time now) {
   }
   status_.state = state;
   status_.acknowledged = writer_.acknowledged().round;
+  status_.acknowledged_until = writer_.acknowledged();
   status_.refused = writer_.refused_rounds();
   if (!status_.refusal && !writer_.refusal()) return summary() != before || !untold_.empty();
   status_.refusal = writer_.refusal();

@@ -27,6 +27,7 @@ class ProducerCore final : public StreamEnd {
     uint64_t seals = 0;     ///< The calls of `seal` that are acknowledged.
     uint64_t rechecks = 0;  ///< The calls of `recheck` that have their answer.
     Round acknowledged = 0;
+    Position acknowledged_until;  ///< The same, but it also moves with a seal that adds no round.
     Round refused = 0;
     /// The `cost_of` all batches that were saved, or dropped by a seal.
     uint64_t settled_cost = 0;

@@ -23,7 +23,8 @@ ProgramConverter::ProgramConverter(std::shared_ptr<const CompiledProgram> progra
     : program_(std::move(program)),
       order_(program_->cover.order),
       code_(program_->model),
-      tape_(program_->lookback) {}
+      tape_(program_->lookback),
+      noted_until_(program_->observables) {}
 
 void ProgramConverter::check(BlockId block, const Measurements& piece) const {
   const std::string& name = order_.names[block];
@@ -52,7 +53,12 @@ void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& 
   for (const auto& [bit, back] : program_->inclusions[block]) {
     if (tape_.latest(back)) flip_bit(parities, bit);
   }
-  const bool ends_shot = order_.ends_shot(block);
+  give_ready_rounds(outbox);
+}
+
+void ProgramConverter::give_ready_rounds(Outbox& outbox) {
+  if (shot_.taken == 0) return;
+  const bool ends_shot = order_.ends_shot(shot_.path.back());
   const uint64_t held_back = ends_shot ? 0 : program_->cover.reach.after;
   for (uint64_t left = order_.rounds_in(shot_.path) - shot_.round; left > held_back; left--) {
     convert({}, ends_shot && left == 1, outbox);
@@ -61,13 +67,34 @@ void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& 
   if (ends_shot) forget_shot();
 }
 
-void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outbox) {
+Round ProgramConverter::noted_until(uint32_t observable) const {
+  const auto includes = [&](BlockId block) {
+    return std::ranges::binary_search(program_->frames.own_observables(block), observable);
+  };
+  const bool is_held = std::ranges::any_of(std::span(shot_.path).last(shot_.parities.size()), includes);
+  return is_held ? kHeld : noted_until_[observable];
+}
+
+void ProgramConverter::set_noted_until(BlockId block, Round round) {
+  for (const uint32_t observable : program_->frames.own_observables(block)) noted_until_[observable] = round;
+}
+
+void ProgramConverter::recall(const Reading& reading) {
+  if (reading.block) set_noted_until(*reading.block, reading.round + 1);
+}
+
+void ProgramConverter::note_blocks(bool all, Outbox& outbox) {
   while (!shot_.parities.empty()) {
     const size_t use = shot_.path.size() - shot_.parities.size();
-    if (!is_last && order_.rounds_in(BlockPathView(shot_.path).substr(0, use)) > shot_.round) break;
+    if (!all && order_.rounds_in(BlockPathView(shot_.path).substr(0, use)) > shot_.round) break;
     outbox.note({.parities = {shot_.parities[0].begin(), shot_.parities[0].end()}, .block = shot_.path[use]});
     shot_.parities.erase(shot_.parities.begin());
+    set_noted_until(shot_.path[use], outbox.next().round + 1);
   }
+}
+
+void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outbox) {
+  note_blocks(is_last, outbox);
   const auto [context, first] =
       context_in(order_, program_->cover.reach, BlockPath(shot_.path) += guessed, shot_.round);
   shot_.path.erase(0, first);
@@ -83,7 +110,7 @@ void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outb
   outbox.add_round(items_, is_last ? outbox.next().round_in_shot + 1 : kEndless);
 }
 
-void ProgramConverter::seal(Outbox& outbox) {
+void ProgramConverter::give_held_rounds(Outbox& outbox) {
   // The last rounds need some graph, though their edges onwards will end in the boundary.
   BlockPath guessed;
   for (BlockId last = shot_.taken == 0 ? 0 : shot_.path.back();
@@ -91,7 +118,17 @@ void ProgramConverter::seal(Outbox& outbox) {
     guessed += last = order_.next[last].front();
   // Had no round followed, the last would have taken measurements that never came.
   const uint64_t dropped = order_.rounds_in(guessed) == 0 ? 1 : 0;
-  while (shot_.round + dropped < order_.rounds_in(shot_.path)) convert(guessed, false, outbox);
+  for (uint64_t left = order_.rounds_in(shot_.path) - shot_.round; left > dropped; left--) {
+    // Blocks after the last round get no outcome, but no earlier block's may pass for theirs.
+    note_blocks(left == dropped + 1, outbox);
+    convert(guessed, false, outbox);
+  }
+}
+
+void ProgramConverter::forget_from(Round end) {
+  for (uint32_t observable = 0; observable < noted_until_.size(); observable++) {
+    if (noted_until(observable) > end) noted_until_[observable] = kDropped;
+  }
   forget_shot();
 }
 

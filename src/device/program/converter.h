@@ -13,13 +13,23 @@ class ProgramConverter final : public Converter {
 
   /// As in `ProgramRun`. If it throws `Error`, nothing changes.
   void append(BlockId block, const Measurements& piece, Outbox& outbox);
+  /// Gives each round that has its context. A `state` may lack some, if a batch ended within a block.
+  void give_ready_rounds(Outbox& outbox);
+
+  static constexpr Round kHeld = UINT64_MAX - 1;
+  static constexpr Round kDropped = UINT64_MAX;
+  /// The interpreter knows the latest block that includes the observable once it has read up to this round.
+  /// It is kHeld if that block has no reading yet, and kDropped if it never will.
+  Round noted_until(uint32_t observable) const;
 
   std::string_view unit() const override { return "block"; }
   uint64_t taken() const override { return shot_.taken; }
   uint64_t converted() const override { return shot_.taken; }
   Bytes state() const override;
   void restore(ByteView state, const Extent& last) override;
-  void seal(Outbox& outbox) override;
+  void recall(const Reading& reading) override;
+  void give_held_rounds(Outbox& outbox) override;
+  void forget_from(Round end) override;
 
  private:
   struct Shot {
@@ -32,6 +42,9 @@ class ProgramConverter final : public Converter {
   };
 
   void check(BlockId block, const Measurements& piece) const;
+  void set_noted_until(BlockId block, Round round);
+  /// Gives the next round the readings of the blocks that start by then, or of `all`.
+  void note_blocks(bool all, Outbox& outbox);
   /// Gives the next round. The path and the `guessed` blocks after it hold its context.
   void convert(BlockPathView guessed, bool is_last, Outbox& outbox);
   void forget_shot();
@@ -41,6 +54,7 @@ class ProgramConverter final : public Converter {
   const SteeringCode code_;
   Tape tape_;
   Shot shot_;
+  std::vector<Round> noted_until_;
   std::optional<uint32_t> next_slot_;  ///< The one that needs no reading.
   StepRunner runner_;
   std::vector<uint32_t> items_;
