@@ -22,7 +22,12 @@ stream. Its rounds can't be taken back either, since a minority may hold them.
 | Return once the rounds are refused | An append returns for rounds that a signal can lose. |
 | Raise, and move `position` on | A program that repeats the call, as the manual says, appends its shots twice. |
 | Refuse the option in workers | Breaks sound programs. |
-| **Raise, keep `position`, and know the repeat by its array's hash** | Chosen. Any other array is refused, so nothing shifts. |
+| Raise, keep `position`, and know the repeat by its array's hash | The first choice. [Another producer can't know it](bug-a_workers_refused_call_is_saved_once.md), and stored the call twice. |
+| Take the rounds back under a new epoch | A majority may have saved the call's first batches. |
+| **Refuse before taking, on the nodes' word that the stream is full, and send a call as one batch** | Chosen. A node admits a batch whole if the stream is below its bound, and each answer says whether it would admit the next. |
+
+A call that fits no batch, or that loses its room to another stream, can still be refused after it was taken. It can then neither return, nor say that it took nothing, nor wait for ever.
+So it waits while anyone makes room, and otherwise raises `TimeoutError`, which no loop that repeats at `BacklogFull` catches.
 
 **Cost.** A worker's append takes a round trip and a sync. A worker that fills several streams that nobody reads now waits
 at the first, where it used to return with rounds that it then lost.

@@ -295,41 +295,6 @@ def test_a_worker_exits_by_its_handler_though_it_cant_save(make_cluster):
     assert run_script(script, cluster.file, cluster.node(0)["pid"]).stdout == "7\n"
 
 
-def test_a_worker_that_is_refused_makes_room_by_reading_and_repeats_its_call(make_cluster):
-    script = """
-        import multiprocessing, numpy as np, os, pytest, seamgrid as sg, signal, sys
-
-        model = sg.Model.from_detector_error_model("\\n".join(f"error(0.1) D{i}" for i in range(48)))
-        shots = np.random.default_rng(1).random((150_000, 48)) < 0.3
-
-        def work():
-            cluster = sg.Cluster(sys.argv[1])
-            producer = cluster.open_producer("own", model, when_full="raise")
-            consumer = cluster.open_consumer("own")
-            pytest.raises(sg.BacklogFull, producer.append_shots, shots)
-            assert producer.position.shot == 0
-            pytest.raises(sg.Error, producer.append_shots, shots[1:]).match("Repeat that call")
-            while producer.position.shot == 0:
-                try:
-                    consumer.confirm(consumer.read_shots(0.1))
-                except TimeoutError:
-                    pass
-                try:
-                    producer.append_shots(shots)
-                except sg.BacklogFull:
-                    pass
-            os.kill(os.getpid(), signal.SIGTERM)
-
-        worker = multiprocessing.get_context("fork").Process(target=work)
-        worker.start()
-        worker.join()
-        print(worker.exitcode, sg.Cluster(sys.argv[1]).open_producer("own", model).position.shot)
-    """
-    cluster = make_cluster(1, "--units", 1)
-    cluster.run("user", "limit", "default", "--unread_mib", 2)
-    assert run_script(script, cluster.file).stdout == f"{-signal.SIGTERM} 150000\n"
-
-
 @pytest.mark.parametrize("ending", ["confirm(); die()", "with consumer: confirm()\n            die()"])
 def test_a_killed_worker_has_saved_its_cursor(cluster_file, ending):
     script = f"""

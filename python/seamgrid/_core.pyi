@@ -123,7 +123,13 @@ class Consumer:
 
 class DeviceOptions:
     def __init__(
-        self, client: Client | None, name: StreamName, rule: str | None, low_latency: bool, /
+        self,
+        client: Client | None,
+        name: StreamName,
+        rule: str | None,
+        low_latency: bool,
+        refuses_ahead: bool,
+        /,
     ) -> None: ...
 
 class Update:
@@ -150,6 +156,8 @@ class DeviceStream:
     def flush(self, timeout: float | None, /) -> bool: ...
     def close(self, timeout: float | None, /) -> bool: ...
     def seal(self, timeout: float | None, /) -> bool: ...
+    def flush_cursor(self) -> None: ...
+    def flush_unless_stuck(self) -> None: ...
     def save(self, *, already_raising: bool) -> None: ...
 
 class Device(DeviceStream):

@@ -155,7 +155,7 @@ class DeviceStream(SavedOnLeaving):
             raise _core.Error("a read was interrupted, so read again before confirming")
         self._handle.confirm(b"" + state)  # Any bytes-like state will do.
         if self._is_in_worker and not self._open_blocks:
-            self.flush()
+            self._handle.flush_cursor()
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all whole rounds and the last confirmation are saved, or raises `TimeoutError`."""
@@ -194,8 +194,10 @@ class DeviceStream(SavedOnLeaving):
     def _appended(self, refusal: _core.Refusal | None) -> None:
         if refusal:
             raise BacklogFull(refusal.first_round, refusal.bound, refusal.retry_after)
-        if self._is_in_worker:
+        if self._is_in_worker and self._blocks:
             self.flush()
+        elif self._is_in_worker:
+            self._handle.flush_unless_stuck()
 
     def _timed_out(self, timeout: float | None) -> TimeoutError:
         return TimeoutError(

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from seamgrid import _core
 from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
+from seamgrid._saving import is_worker
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
@@ -31,8 +32,9 @@ class _Destination(NamedTuple):
     when_full: WhenFull = "raise"
 
     def options(self, rule: str | None) -> _core.DeviceOptions:
+        refuses_ahead = self.when_full == "raise" and is_worker()
         return _core.DeviceOptions(
-            self.client, _core.StreamName(self.user, self.name), rule, self.low_latency
+            self.client, _core.StreamName(self.user, self.name), rule, self.low_latency, refuses_ahead
         )
 
 

@@ -39,8 +39,8 @@ class Producer(SavedOnLeaving):
     Each call that appends takes all of its array or nothing, even if Ctrl-C ends it: `position` says which.
     What was taken is saved before the producer goes away, or you are told how many rounds weren't.
 
-    In a `multiprocessing` worker, each such call returns only once its rounds are saved. The nodes may then
-    have some rounds of a call that raised `BacklogFull`, so the next call that appends must repeat it.
+    In a `multiprocessing` worker, each such call returns only once its rounds are saved. With
+    `when_full="raise"`, one that took rounds which are then refused for 10 s raises `TimeoutError`.
     """
 
     _handle: _core.Producer

@@ -145,6 +145,8 @@ std::optional<Refusal> ProducerHandle::refusal() {
   if (const auto& refused = status.refusal) {
     return Refusal{refused->first_round, refused->bound, milliseconds(refused->retry_after_ms)};
   }
+  if (const auto& lack = status.lack_of_room)
+    return Refusal{end().round, lack->bound, milliseconds(lack->retry_after_ms)};
   std::string bound = window_->bound_reached();
   if (bound.empty()) return std::nullopt;
   return Refusal{end().round, std::move(bound), milliseconds(5)};
@@ -174,7 +176,7 @@ std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {
   if (!knows_last_) return refused;
   check_batch(last_, batch);
   if (refused && batch.extent.rounds != 0) return refused;  // A bare seal is never refused.
-  send(batch, ProducerCore::Code::kUnchecked);
+  send(batch, ProducerCore::Code::kUnchecked, true);
   return std::nullopt;
 }
 
@@ -185,19 +187,19 @@ void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_b
   if (!knows_last_) throw Error("{}: a seal isn't yet acknowledged", title());
   std::optional<Extent> previous = last_;
   for (const RoundBatch& batch : batches) check_batch(std::exchange(previous, batch.extent), batch);
-  for (const RoundBatch& batch : batches) send(batch, code);
+  for (const RoundBatch& batch : batches) send(batch, code, &batch == &batches.back());
   held_back_ = held_back;
 }
 
-void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code) {
+void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code, bool ends_call) {
   last_ = batch.extent;
   abandoned_ = false;
   last_taken_ = Clock::now();
   taken_cost_ += ProducerCore::cost_of(batch);
   window_->add(ProducerCore::cost_of(batch));
-  thread_.post([this, batch = batch, code]() mutable {
+  thread_.post([this, batch = batch, code, ends_call]() mutable {
     thread_.count_batch();
-    core_->append(std::move(batch), code);
+    core_->append(std::move(batch), code, ends_call);
   });
 }
 
@@ -222,13 +224,27 @@ bool ProducerHandle::flush(Duration timeout) {
   });
 }
 
-bool ProducerHandle::flush_unless_refused(Duration timeout, std::optional<Refusal>& refused) {
-  return wait(timeout, [&] {
+void ProducerHandle::refuse_ahead() {
+  thread_.run([this] {
+    core_->refuse_ahead();
+    publish();
+  });
+}
+
+std::optional<Refusal> ProducerHandle::flush_unless_stuck() {
+  std::optional<Refusal> refused;
+  uint64_t settled = 0;
+  Time stuck_since = Clock::now();
+  wait(Duration::max(), [&] {
     const Status& status = status_for_appending();
     if (status.settled_cost == taken_cost_) return true;
-    if (status.refusal) refused = refusal();
+    const Time now = Clock::now();
+    if (std::exchange(settled, status.settled_cost) != status.settled_cost || !status.refusal)
+      stuck_since = now;
+    if (now - stuck_since >= kSaveTimeout) refused = refusal();
     return refused.has_value();
   });
+  return refused;
 }
 
 void ProducerHandle::abandon() {

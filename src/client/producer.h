@@ -53,8 +53,13 @@ class ProducerHandle final : public StreamHandle {
   bool abandoned(bool and_close = false);
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
   std::optional<Refusal> wait_for_room(Duration timeout);
-  /// Like `flush`, but it also ends if the nodes refuse rounds, and then sets `refused`.
-  bool flush_unless_refused(Duration timeout, std::optional<Refusal>& refused);
+  /// For a caller that waits until each `take` is saved, since rounds can't be taken back. From now on
+  /// `wait_for_room` also waits while the nodes say that they would refuse, and the batches of a `take`
+  /// travel as one if they fit. The nodes admit a batch whole, so they then seldom refuse what was taken.
+  void refuse_ahead();
+  /// Like `flush` with no timeout, but it gives the nodes' refusal once that has let no round through for
+  /// kSaveTimeout. The rounds stay taken.
+  std::optional<Refusal> flush_unless_stuck();
   /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
   /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
   void take(const std::deque<RoundBatch>& batches, uint64_t held_back,
@@ -92,7 +97,7 @@ class ProducerHandle final : public StreamHandle {
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();
   void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch);
-  void send(const RoundBatch& batch, ProducerCore::Code code);
+  void send(const RoundBatch& batch, ProducerCore::Code code, bool ends_call);
   Unsaved unsaved() override;
   std::string take_held_back() override;
 

@@ -17,20 +17,22 @@ class ClusterLine final : public Line {
     if (consumer_->model().bytes() != model.bytes())
       throw Error("{} has an earlier release's model, so it is no device's", producer_->title());
     producer_->watch([on_readable = std::move(on_readable)](Round) { on_readable(); });
+    if (options.refuses_ahead) producer_->refuse_ahead();
   }
 
   std::optional<Refusal> wait_for_room(Duration timeout) override {
     return producer_->wait_for_room(timeout);
   }
-  void take(const RoundBatch& batch) override {
-    std::deque<RoundBatch> noted{batch};
-    if (named_ && batch.extent.rounds != 0) {
+  void take(const std::deque<RoundBatch>& batches) override {
+    std::deque<RoundBatch> noted = batches;
+    for (RoundBatch& batch : noted) {
+      if (!named_ || batch.extent.rounds == 0) continue;
       Bytes code(batch.defects.view().begin(), batch.defects.view().end());
       append_note(note_of(*named_), code);
-      noted[0].defects = Blob(std::move(code));
+      batch.defects = Blob(std::move(code));
       named_until_[named_->side] = batch.extent.end().round;
     }
-    producer_->take(noted, 0, has_switched_ ? ProducerCore::Code::kUnchecked : ProducerCore::Code::kExact);
+    producer_->take(noted, 0, has_switched_ ? ProducerCore::Code::kExactApart : ProducerCore::Code::kExact);
     has_switched_ = false;
   }
   std::function<void()> prepare(const Model& model) override {
@@ -87,6 +89,8 @@ class ClusterLine final : public Line {
     return producer_->recheck_room(timeout) && producer_->flush(deadline - Clock::now()) &&
            consumer_->flush(deadline - Clock::now());
   }
+  bool flush_cursor(Duration timeout) override { return consumer_->flush(timeout); }
+  std::optional<Refusal> flush_unless_stuck() override { return producer_->flush_unless_stuck(); }
   void before_saving(const std::function<void()>& hand_over) override { producer_->before_saving(hand_over); }
   void save() override {
     producer_->save();

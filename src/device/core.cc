@@ -281,6 +281,13 @@ bool DeviceStream::flush(Duration timeout) {
   return core_->line_->flush(std::min(timeout, kNoTimeout));
 }
 
+bool DeviceStream::flush_cursor(Duration timeout) { return core_->line_->flush_cursor(timeout); }
+
+std::optional<Refusal> DeviceStream::flush_unless_stuck() {
+  core_->send();
+  return core_->line_->flush_unless_stuck();
+}
+
 void DeviceStream::save() {
   core_->send();
   core_->line_->save();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "device/stream.h"
 
 namespace seamgrid::device {
@@ -17,7 +19,7 @@ class Line {
   virtual ~Line() = default;
 
   virtual std::optional<Refusal> wait_for_room(Duration timeout) = 0;
-  virtual void take(const RoundBatch& batch) = 0;
+  virtual void take(const std::deque<RoundBatch>& batches) = 0;
   /// Prepares a model that `has_same_edges`, which may take long. The later batches get it once the writer
   /// has called the result. One thread at a time may do that.
   virtual std::function<void()> prepare(const Model& model) = 0;
@@ -41,6 +43,8 @@ class Line {
   virtual bool drop_unsaved() { return true; }
   virtual void confirm(const Cursor& /*cursor*/) {}
   virtual bool flush(Duration /*timeout*/) { return true; }
+  virtual bool flush_cursor(Duration /*timeout*/) { return true; }
+  virtual std::optional<Refusal> flush_unless_stuck() { return {}; }
   virtual void before_saving(const std::function<void()>& /*hand_over*/) {}
   virtual void save() {}
   virtual void save_or_report() {}

@@ -35,11 +35,13 @@ class LocalLine final : public Line {
                    std::chrono::milliseconds(10)};
   }
 
-  void take(const RoundBatch& batch) override {
+  void take(const std::deque<RoundBatch>& batches) override {
     std::unique_lock lock(mutex_);
-    unread_.emplace_back(batch, model_);
-    unread_bytes_ += cost_of(batch);
-    end_ = batch.extent.end().round;
+    for (const RoundBatch& batch : batches) {
+      unread_.emplace_back(batch, model_);
+      unread_bytes_ += cost_of(batch);
+      end_ = batch.extent.end().round;
+    }
     lock.unlock();
     on_readable_();
   }

@@ -69,7 +69,8 @@ void Outbox::send_if_due() {
 
 void Outbox::send() {
   if (open_.rounds != 0 || open_.sealed) cut();
-  for (; !unsent_.empty(); unsent_.pop_front()) line_.take(unsent_.front());
+  if (!unsent_.empty()) line_.take(unsent_);
+  unsent_.clear();
 }
 
 void Outbox::cut() {

@@ -26,6 +26,7 @@ struct DeviceOptions {
   std::optional<Rule> rule;
   bool low_latency = false;
   std::function<void()> check_interrupt;  ///< As in `ClientOptions`.
+  bool refuses_ahead = false;             ///< For bindings: see `ProducerHandle::refuse_ahead`.
 };
 
 /// What one use of a program's block adds to an observable: the parity of its measurements, corrected.
@@ -97,7 +98,11 @@ class DeviceStream {
 
   /// Waits until all whole rounds and the last confirmation are saved. False on a timeout.
   bool flush(Duration timeout = kNoTimeout);
-  /// The same for as long as that makes progress, as in `StreamHandle::save`. Otherwise it throws `Error`.
+  /// The same for the confirmation alone, which never waits for room.
+  bool flush_cursor(Duration timeout = kNoTimeout);
+  /// For bindings: see `ProducerHandle::flush_unless_stuck`.
+  std::optional<Refusal> flush_unless_stuck();
+  /// As `flush`, for as long as that makes progress, as in `StreamHandle::save`. Otherwise it throws `Error`.
   void save();
   /// Says so on standard error instead.
   void save_or_report() noexcept;

@@ -424,6 +424,23 @@ void Writer::forget_refusals(Time now) {
   }
 }
 
+std::optional<Refused> Writer::lack_of_room(Time now) {
+  if (state() != State::kOpen || campaigning()) return std::nullopt;
+  const auto may_take = [&](NodeId node) {
+    return !follower_of(node).is_full || follower_of(node).refusal->is_hopeless;
+  };
+  if (placement().has_quorum(
+          [&](NodeId node) { return may_take(node) && follower_of(node).held >= commit_; }))
+    return std::nullopt;
+  std::optional<Refused> lack;
+  for (Follower& follower : followers_) {
+    if (may_take(follower.node)) continue;
+    if (follower.due == Time::max()) expect_answer(follower, now + kResponseTimeout);
+    lack = follower.refusal;
+  }
+  return lack;
+}
+
 void Writer::on_deadline(Time now) {
   if (now >= commits_due_) send_waiting_commits();
   wake_at(commits_due_);

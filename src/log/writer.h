@@ -49,6 +49,9 @@ class Writer final : public Proposer {
   [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);
   /// Asks the replicas again. From now on, only their answers to that make a refusal.
   void forget_refusals(Time now);
+  /// Why the nodes would refuse a further batch until there is room, if they have said so. For as long as
+  /// this is called after each other call, it asks them again, since their word of room may be lost.
+  std::optional<Refused> lack_of_room(Time now);
   /// Abandons what is unacknowledged, of which a prefix may yet be saved, and seals an unfinished shot.
   void seal(Time now);
   /// For a recovery coordinator, as soon as it is made: seals the shot only if no more has been written.

@@ -39,11 +39,15 @@ void bind_stream(nb::module_& module) {
       .def(
           "__init__",
           [](DeviceOptions* self, Client* client, const StreamName& name,
-             std::optional<std::string_view> rule, bool low_latency) {
-            new (self) DeviceOptions{client, name, rule ? std::optional(parse_rule(*rule)) : std::nullopt,
-                                     low_latency, check_interrupt};
+             std::optional<std::string_view> rule, bool low_latency, bool refuses_ahead) {
+            new (self) DeviceOptions{client,
+                                     name,
+                                     rule ? std::optional(parse_rule(*rule)) : std::nullopt,
+                                     low_latency,
+                                     check_interrupt,
+                                     refuses_ahead};
           },
-          nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg());
+          nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg());
   nb::class_<Update>(module, "Update")
       .def_prop_ro("shot", [](const Update& self) { return self.extent.first.shot; })
       .def_prop_ro("round", [](const Update& self) { return self.extent.first.round_in_shot; })
@@ -88,6 +92,10 @@ void bind_stream(nb::module_& module) {
             return wait_for(timeout, [&](Duration time) { return self.seal(time); });
           },
           nb::arg().none())
+      .def(
+          "flush_cursor", [](DeviceStream& self) { self.flush_cursor(); }, WithoutGil())
+      .def("flush_unless_stuck",
+           [](DeviceStream& self) { save_unless_stuck([&] { return self.flush_unless_stuck(); }); })
       .def("save", &save, nb::arg("already_raising"));
 }
 

@@ -5,7 +5,6 @@
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/tuple.h>
 
-#include "base/hash.h"
 #include "offline/event_cutter.h"
 #include "python/streams.h"
 
@@ -34,7 +33,9 @@ class ArrayProducer {
         cutter_(handle().model(), shot_length(model, options.rounds_per_shot)),
         blocks_(options.blocks),
         saves_each_call_(options.saves_each_call),
-        measurements_(options.measurements) {}
+        measurements_(options.measurements) {
+    if (saves_each_call_ && !blocks_) handle().refuse_ahead();
+  }
   ArrayProducer(const ArrayProducer&) = delete;
   ArrayProducer& operator=(const ArrayProducer&) = delete;
   ~ArrayProducer() {
@@ -45,7 +46,6 @@ class ArrayProducer {
   const EventCutter& cutter() const { return cutter_; }
   /// A seal that timed out is still under way, and the next event goes after it.
   std::pair<Position, uint64_t> next() const {
-    if (refused_call_) return refused_call_->next;
     const bool is_sealing = handle().is_sealing();
     if (is_sealing && handle().abandoned()) {
       throw Error("{}: the position isn't known until the seal is acknowledged; call seal again",
@@ -89,18 +89,10 @@ class ArrayProducer {
     if (!recheck(timeout)) return false;
     if (!held_.empty() && !stream.abandoned(and_close)) take(cutter_.cut_before_seal(stream.last(), held_));
     held_.clear();
-    refused_call_.reset();
     return wait_for(timeout, [&](Duration time) { return stream.seal(and_close, time).has_value(); });
   }
 
  private:
-  /// The nodes refused its rounds while it waited for them to be saved. A minority may hold them, so they
-  /// can't be taken back. To the user the call took nothing, and repeating it only goes on waiting.
-  struct RefusedCall {
-    uint64_t hash;                       ///< Of its array.
-    std::pair<Position, uint64_t> next;  ///< Before it.
-  };
-
   static ByteView bytes_in(const auto& array) { return {array.data(), array.size()}; }
 
   /// Leaves in `timeout` what remains of it.
@@ -170,34 +162,26 @@ class ArrayProducer {
   std::optional<Refusal> add(ByteView array, const MakeCut& make_cut) {
     ProducerHandle& stream = handle();
     const Exclusive exclusive(busy_, stream);
-    if (refused_call_) {
-      if (refused_call_->hash == checksum(array)) return save_call(array, refused_call_->next);
-      throw Error("{}: the nodes may have some rounds of the call that was refused. Repeat that call first",
-                  stream.title());
-    }
     std::optional<Refusal> refusal;
     const auto has_room = [&](Duration time) { return !(refusal = stream.wait_for_room(time)); };
     if (!wait_for(blocks_ ? Seconds() : 0.0, has_room)) return refusal;
-    const auto before = saves_each_call_ ? next() : std::pair<Position, uint64_t>();
     std::optional<GilReleased> released;
     if (array.size() >= kLargeArray) released.emplace();
     EventCutter::Cut cut = make_cut(stream.last());
     released.reset();
     take(std::move(cut));
     if (scratch_.capacity() > kLargeArray) scratch_ = Bytes();
-    if (saves_each_call_) return save_call(array, before);
-    if (blocks_) wait_for(Seconds(), has_room);
+    if (saves_each_call_) {
+      save_call();
+    } else if (blocks_) {
+      wait_for(Seconds(), has_room);
+    }
     return std::nullopt;
   }
 
-  std::optional<Refusal> save_call(ByteView array, std::pair<Position, uint64_t> before) {
-    refused_call_.reset();
-    std::optional<Refusal> refusal;
-    wait_for(Seconds(), [&](Duration time) {
-      return blocks_ ? handle().flush(time) : handle().flush_unless_refused(time, refusal);
-    });
-    if (refusal) refused_call_ = {checksum(array), before};
-    return refusal;
+  void save_call() const {
+    if (wait_for(blocks_ ? Seconds() : 0.0, [&](Duration time) { return handle().flush(time); })) return;
+    save_unless_stuck([&] { return handle().flush_unless_stuck(); });
   }
 
   void take(EventCutter::Cut cut) {
@@ -210,8 +194,7 @@ class ArrayProducer {
   const bool blocks_;
   const bool saves_each_call_;
   const uint64_t measurements_;
-  std::optional<RefusedCall> refused_call_;  ///< Only if it saves each call, and doesn't block.
-  Bytes held_;                               ///< Invariant: these events follow the handle's last batch.
+  Bytes held_;  ///< Invariant: these events follow the handle's last batch.
   Bytes scratch_;
   bool busy_ = false;
 };

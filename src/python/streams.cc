@@ -7,6 +7,20 @@
 
 namespace seamgrid {
 
+void save_unless_stuck(const std::function<std::optional<Refusal>()>& flush) {
+  std::optional<GilReleased> released(std::in_place);
+  const std::optional<Refusal> refusal = flush();
+  released.reset();
+  if (!refusal) return;
+  const std::string message = fmt::format(
+      "this call's rounds were taken, but those from {} on aren't saved: they have been refused for {} s "
+      "({}). "
+      "Don't repeat the call. Make room by reading, flush, and go on from `position`",
+      refusal->first_round, to_seconds(StreamHandle::kSaveTimeout), refusal->bound);
+  PyErr_SetString(PyExc_TimeoutError, message.c_str());
+  throw nb::python_error();
+}
+
 void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, bool already_raising) {
   const auto report_all = [&] {
     for (const auto& stream : streams) stream->save_or_report();

@@ -43,6 +43,10 @@ class Exclusive {
   bool& busy_;
 };
 
+/// For a worker's call that has taken its rounds, and so can't raise `BacklogFull`. It calls `flush` without
+/// the GIL, and raises `TimeoutError` if that gives a refusal.
+void save_unless_stuck(const std::function<std::optional<Refusal>()>& flush);
+
 /// For leaving a `with` block. If an exception is `already_raising`, it reports on standard error instead of
 /// raising another.
 void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, bool already_raising);

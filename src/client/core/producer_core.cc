@@ -40,7 +40,14 @@ void ProducerCore::tell_of_change() {
   untold_.clear();
 }
 
-void ProducerCore::append(RoundBatch batch, Code code) {
+void ProducerCore::refuse_ahead() {
+  refuses_ahead_ = true;
+  status_.lack_of_room = writer_.lack_of_room(core_.loop().now());
+  touch();
+}
+
+void ProducerCore::append(RoundBatch batch, Code code, bool ends_call) {
+  awaits_rest_of_call_ = refuses_ahead_ && !ends_call;
   SG_CHECK(status_.seals == seals_asked_);
   unsettled_.push_back({batch.extent.end(), cost_of(batch)});
   queued_.push_back({std::move(batch), code});
@@ -84,7 +91,8 @@ Pending ProducerCore::ask_for_notes(Round from, size_t first, Callback<Requests:
 
 bool ProducerCore::advance(Time now) {
   try {
-    for (; !queued_.empty() && writer_.state() == State::kOpen && !writer_.refusal(); queued_.pop_front()) {
+    for (; !queued_.empty() && !awaits_rest_of_call_ && writer_.state() == State::kOpen && !writer_.refusal();
+         queued_.pop_front()) {
       join_first_batches();
       if (writer_.offer(queued_.front().batch, now)) break;
     }
@@ -94,7 +102,7 @@ bool ProducerCore::advance(Time now) {
   const State state = writer_.state();
   const auto summary = [&] {
     return std::tuple(status_.state, status_.seals, status_.settled_cost, status_.acknowledged,
-                      status_.refused, status_.rechecks);
+                      status_.refused, status_.rechecks, status_.lack_of_room.has_value());
   };
   const auto before = summary();
   const bool at_rest = state == State::kOpen || state == State::kClosed;
@@ -117,6 +125,7 @@ bool ProducerCore::advance(Time now) {
   status_.acknowledged = writer_.acknowledged().round;
   status_.acknowledged_until = writer_.acknowledged();
   status_.refused = writer_.refused_rounds();
+  if (refuses_ahead_) status_.lack_of_room = writer_.lack_of_room(now);
   if (!status_.refusal && !writer_.refusal()) return summary() != before || !untold_.empty();
   status_.refusal = writer_.refusal();
   return true;
@@ -131,13 +140,16 @@ void ProducerCore::on_silence(Time now) {
 }
 
 void ProducerCore::join_first_batches() {
+  const uint32_t most_rounds = refuses_ahead_ ? kMaxBatchRounds : kJoinedRounds;
+  const size_t most_bytes = refuses_ahead_ ? kMaxBatchBytes : kJoinedBytes;
   Extent joined = queued_.front().batch.extent;
   size_t bytes = queued_.front().batch.defects.size();
   auto end = queued_.begin() + 1;
-  for (; end != queued_.end() && queued_.front().code == Code::kExact && end->code == Code::kExact; ++end) {
+  for (; end != queued_.end() && queued_.front().code != Code::kUnchecked && end->code == Code::kExact;
+       ++end) {
     const Extent& next = end->batch.extent;
     if (joined.sealed || next.sealed || next.shot_length != joined.shot_length ||
-        joined.rounds + next.rounds > kJoinedRounds || bytes + end->batch.defects.size() > kJoinedBytes) {
+        joined.rounds + next.rounds > most_rounds || bytes + end->batch.defects.size() > most_bytes) {
       break;
     }
     joined.rounds += next.rounds;

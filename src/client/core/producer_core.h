@@ -18,6 +18,7 @@ class ProducerCore final : public StreamEnd {
     kUnchecked,
     kExact,  ///< It holds just the batch's rounds, so it can be joined to its neighbours' without harming
              ///< them.
+    kExactApart,  ///< The same, but not to the one before.
   };
 
   struct Status {
@@ -33,6 +34,8 @@ class ProducerCore final : public StreamEnd {
     uint64_t settled_cost = 0;
     /// While the nodes refuse.
     std::optional<roundlog::Refused> refusal;
+    /// While they would, after `refuse_ahead`.
+    std::optional<roundlog::Refused> lack_of_room;
   };
 
   static uint64_t cost_of(const RoundBatch& batch) { return batch.defects.size() + roundlog::kEntryOverhead; }
@@ -42,13 +45,16 @@ class ProducerCore final : public StreamEnd {
   /// Replicas answer nothing while they lack the model. With this, they get it again if every disk loses it.
   void keep_model(Blob model) { model_ = std::move(model); }
 
+  /// See `ProducerHandle::refuse_ahead`.
+  void refuse_ahead();
+
   const Status& status() const { return status_; }
   Position acknowledged() const override { return writer_.acknowledged(); }
   bool may_commit(const roundlog::Mark& mark) const override;
   void share_commits(const std::vector<NodeId>& readers) override;
 
   /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
-  void append(RoundBatch batch, Code code);
+  void append(RoundBatch batch, Code code, bool ends_call = true);
   /// Drops what is unacknowledged, of which a prefix may yet turn out to be saved, and seals an unfinished
   /// shot. Append nothing until `seals` counts it.
   void seal(bool and_close);
@@ -88,6 +94,8 @@ class ProducerCore final : public StreamEnd {
   uint64_t rechecks_asked_ = 0;
   Pending refresh_;        ///< The first step of a recheck.
   Position rechecked_at_;  ///< What was acknowledged when that ended.
+  bool refuses_ahead_ = false;
+  bool awaits_rest_of_call_ = false;
   Status status_;
   Blob model_;
   Pending supply_;

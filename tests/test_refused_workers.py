@@ -1,0 +1,116 @@
+"""`multiprocessing` workers whose streams are full."""
+
+import signal
+import textwrap
+from collections.abc import Callable
+
+import pytest
+
+from harness import Cluster
+from test_python_clients import run_script
+
+START = """
+import multiprocessing, numpy as np, os, pytest, seamgrid as sg, signal, stim, sys, threading, time
+from contextlib import suppress
+
+circuit = stim.Circuit("\\n".join(f"M(0.1) {q} \\n DETECTOR({q}, 0) rec[-1]" for q in range(48)))
+circuit.insert(0, stim.Circuit("E(0.1) X0 X47"))  # So a shot is one round.
+shots = np.random.default_rng(1).integers(3, size=(600_000, 48), dtype=np.uint8) == 0
+cluster = sg.Cluster(sys.argv[1])
+
+def in_a_worker(work):
+    worker = multiprocessing.get_context("fork").Process(target=work, daemon=True)
+    worker.start()
+    worker.join(50)
+    return worker.exitcode
+
+def saved():
+    return cluster.open_producer("own", circuit).position.shot
+"""
+
+Run = Callable[[str], str]
+
+
+@pytest.fixture
+def run(make_cluster: Callable[..., Cluster]) -> Run:
+    cluster = make_cluster(1, "--units", 1)
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    return lambda script: run_script(START + textwrap.dedent(script), cluster.file).stdout
+
+
+def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
+    returned, saved = run("""
+        returned = multiprocessing.RawValue("q")
+
+        def work():
+            producer = cluster.open_producer("own", circuit, when_full="raise")
+            with suppress(sg.BacklogFull):
+                while True:
+                    producer.append_shots(shots[:50_000])
+                    returned.value += 50_000
+            os._exit(0)
+
+        assert in_a_worker(work) == in_a_worker(work) == 0
+        print(returned.value, saved())
+    """).split()
+    assert returned == saved != "0"
+
+
+def test_a_call_that_is_larger_than_the_room_says_that_it_was_taken(run: Run) -> None:
+    said = run("""
+        def work():
+            producer = cluster.open_producer("own", circuit, when_full="raise")
+            consumer = cluster.open_consumer("own")
+            pytest.raises(TimeoutError, producer.append_shots, shots).match("were taken.*Don't repeat")
+            assert producer.position.shot == len(shots)
+            pytest.raises(sg.BacklogFull, producer.append_shots, shots)
+            while producer.acknowledged < producer.position.stream_round:
+                with suppress(TimeoutError):
+                    consumer.confirm(consumer.read_shots(0.1))
+            os.kill(os.getpid(), signal.SIGTERM)
+
+        print(in_a_worker(work), saved())
+    """)
+    assert said == f"{-signal.SIGTERM} 600000\n"
+
+
+@pytest.mark.parametrize("is_device", [False, True])
+def test_one_that_is_refused_makes_room_by_reading_and_repeats_its_call(run: Run, is_device: bool) -> None:
+    said = run(f"""
+        def work():
+            if {is_device}:
+                device = cluster.open_device("own", circuit, when_full="raise")
+                append, read = device.append_measurements, lambda: [device.read(0.1), *iter(device.poll, None)]
+            else:
+                append = cluster.open_producer("own", circuit, when_full="raise").append_shots
+                consumer = cluster.open_consumer("own")
+                read = lambda: consumer.confirm(consumer.read_shots(0.1))
+            taken = refusals = 0
+            while taken < len(shots):
+                try:
+                    append(shots[taken : taken + 10_000])
+                    taken += 10_000
+                except sg.BacklogFull:
+                    refusals += 1
+                    with suppress(TimeoutError):
+                        read()
+            assert refusals
+            os.kill(os.getpid(), signal.SIGTERM)
+
+        print(in_a_worker(work), saved())
+    """)
+    assert said == f"{-signal.SIGTERM} 600000\n"
+
+
+def test_a_devices_reader_confirms_while_its_writer_waits_for_room(run: Run) -> None:
+    said = run("""
+        def work():
+            device = cluster.open_device("own", circuit)
+            threading.Thread(target=device.append_measurements, args=[shots]).start()
+            while (shot := device.read().shot) < len(shots) - 1:
+                if shot % 10_000 == 0:
+                    device.confirm(b"%d" % shot)
+
+        print(in_a_worker(work), saved())
+    """)
+    assert said == "0 600000\n"
