@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "client/client_thread.h"
 #include "client/known_models.h"
+#include "client/patience.h"
 
 namespace seamgrid {
 
@@ -24,8 +25,7 @@ class ClientState {
   /// takes goes to the first that has room. Others are spread, and those of low latency have a loop apart.
   std::shared_ptr<ClientThread> thread_of(const StreamRecord& stream, double load = 0);
 
-  /// When a wait for unsaved work was last given up. Those that follow at once are then short.
-  std::atomic<Time> gave_up{};
+  Patience patience;
 
  private:
   struct SharedLoop {

@@ -38,6 +38,8 @@ ConsumerHandle::~ConsumerHandle() {
 
 void ConsumerHandle::publish() {
   const ConsumerCore::Status& status = core_->status();
+  if (std::exchange(saved_confirms_, status.confirmed) != status.confirmed)
+    last_saved_ = thread_.core().loop().now();
   status_.publish({status, core_->failure()});
   changed_.notify();
   const bool over = status.ended || !status.undecodable.empty() || !core_->failure().empty();

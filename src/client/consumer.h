@@ -60,6 +60,7 @@ class ConsumerHandle final : public StreamHandle {
   const std::function<void()> on_readable_;
   std::unique_ptr<ConsumerCore> core_;
   bool told_end_ = false;
+  uint64_t saved_confirms_ = 0;
 
   // The users'.
   Position read_until_;  ///< The end of the last batch that was read.

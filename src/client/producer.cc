@@ -26,6 +26,7 @@ ProducerHandle::~ProducerHandle() {
 void ProducerHandle::publish() {
   const ProducerCore::Status& status = core_->status();
   if (core_->failure().empty()) {
+    if (status.settled_cost != released_cost_) last_saved_ = thread_.core().loop().now();
     window_->add(-int64_t(status.settled_cost - std::exchange(released_cost_, status.settled_cost)));
   } else {
     window_->clear();

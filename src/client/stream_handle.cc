@@ -9,12 +9,6 @@
 namespace seamgrid {
 namespace {
 
-/// After Ctrl-C has ended one wait, or one has timed out, all the others together get this long to make
-/// progress.
-constexpr Duration kAfterGivingUp = std::chrono::milliseconds(500);
-/// For so long, that is taken to be the same outage and the same exit.
-constexpr Duration kGivingUpLasts = std::chrono::seconds(3);
-
 /// The process's handles. It is never destroyed, since threads may outlive `main`.
 struct Registry {
   static Registry& get() {
@@ -79,22 +73,20 @@ void StreamHandle::take_gathered() {
 
 void StreamHandle::save() {
   take_gathered();
-  const Time gave_up = client_->gave_up;
-  const Time start = Clock::now();
-  const bool hurried = start - gave_up < kGivingUpLasts;
   Lock lock(mutex_);
   Unsaved left = unsaved();
-  const Time hurried_until = std::max(gave_up, last_taken_) + kAfterGivingUp;
+  if (left.what.empty()) return;
+  const Time start = Clock::now();
+  const Time deadline = client_->patience.deadline(start, last_taken_, last_saved_);
   lock.unlock();
   const auto done = [&, goal = left.taken] { return left.what.empty() || left.saved >= goal; };
-  for (Duration timeout = hurried ? hurried_until - start : kSaveTimeout; !done() && left.obstacle.empty();
-       timeout = kSaveTimeout) {
+  for (Duration timeout = deadline - start; !done() && left.obstacle.empty(); timeout = kSaveTimeout) {
     const auto changed = [&, before = left.saved] {
       left = unsaved();
       return left.saved != before || done() || !left.obstacle.empty();
     };
     if (wait(timeout, changed)) continue;
-    client_->gave_up = Clock::now() - kAfterGivingUp;
+    client_->patience.on_timeout(Clock::now());
     left.obstacle = "the cluster has stopped taking any, since it is down or the stream is full";
   }
   if (done()) return;
@@ -139,7 +131,7 @@ void StreamHandle::check_interrupt() {
   try {
     if (const auto& check = client_->options().check_interrupt) check();
   } catch (...) {
-    client_->gave_up = Clock::now();
+    client_->patience.on_interrupt(Clock::now());
     throw;
   }
 }

@@ -14,7 +14,7 @@ namespace seamgrid {
 class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
  public:
   /// How long `save` waits for any progress.
-  static constexpr Duration kSaveTimeout = std::chrono::seconds(10);
+  static constexpr Duration kSaveTimeout = Patience::kUsual;
 
   StreamHandle(const StreamHandle&) = delete;
   StreamHandle& operator=(const StreamHandle&) = delete;
@@ -70,6 +70,7 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
   ChangeSignal changed_;  ///< The loop notifies it after each new status.
   std::mutex mutex_;      ///< Among users' threads only. It guards all that they change, in subclasses too.
   Time last_taken_;       ///< When the user last gave it anything to save.
+  std::atomic<Time> last_saved_{};  ///< When the loop last found more of that saved.
 
  private:
   // These are called with the lock.
