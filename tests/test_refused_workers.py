@@ -80,7 +80,8 @@ def test_one_that_is_refused_makes_room_by_reading_and_repeats_its_call(run: Run
         def work():
             if {is_device}:
                 device = cluster.open_device("own", circuit, when_full="raise")
-                append, read = device.append_measurements, lambda: [device.read(0.1), *iter(device.poll, None)]
+                append = device.append_measurements
+                read = lambda: [device.read(0.1), *iter(device.poll, None)]
             else:
                 append = cluster.open_producer("own", circuit, when_full="raise").append_shots
                 consumer = cluster.open_consumer("own")

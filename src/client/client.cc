@@ -136,18 +136,20 @@ Client::Client(const Path& cluster_file, ClientOptions options)
     : Client(read_cluster_file(std::filesystem::absolute(cluster_file)), std::move(options)) {}
 
 Client::Client(ClusterFile cluster, ClientOptions options)
-    : cluster_(std::move(cluster)), options_(std::move(options)), in_process_(connect()) {}
+    : cluster_(std::move(cluster)), options_(std::move(options)), in_process_(connect(cluster_.nodes)) {}
 
 Client::~Client() { delete in_process_.load(); }
 
-Client::InProcess* Client::connect() const {
-  return new InProcess{ProcessLocal(std::make_shared<ClientState>(cluster_, options_))};
+Client::InProcess* Client::connect(const std::vector<Member>& members) const {
+  ClusterFile cluster = cluster_;
+  cluster.nodes = members;
+  return new InProcess{ProcessLocal(std::make_shared<ClientState>(cluster, options_))};
 }
 
 const std::shared_ptr<ClientState>& Client::state() {
   // No lock, since another thread might hold it during a fork.
   if (InProcess* seen = in_process_; seen->state.inherited()) {
-    InProcess* const own = connect();
+    InProcess* const own = connect(seen->state.get()->members());
     if (!in_process_.compare_exchange_strong(seen, own)) delete own;
   }
   return in_process_.load()->state.get();

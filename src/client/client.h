@@ -199,7 +199,7 @@ class Client {
  private:
   struct InProcess;
 
-  InProcess* connect() const;
+  InProcess* connect(const std::vector<Member>& members) const;
   const std::shared_ptr<ClientState>& state();
 
   const ClusterFile cluster_;

@@ -17,9 +17,14 @@ ClientState::ClientState(const ClusterFile& cluster, ClientOptions options)
   first_ = loops_.front().thread.get();
 }
 
-std::unique_ptr<ClientThread> ClientState::start_thread(ClientThread::Pace pace) const {
+std::unique_ptr<ClientThread> ClientState::start_thread(ClientThread::Pace pace) {
   const wire::Hello hello{.cluster = cluster_.name, .client = options_.name};
-  auto thread = std::make_unique<ClientThread>(cluster_, tls_, hello, home_, pace);
+  const std::function<void(const std::vector<Member>&)> on_members = [this](const auto& heard) {
+    const auto known = std::ranges::find(heard_members_, heard);
+    members_ = known == heard_members_.end() ? &heard_members_.emplace_back(heard) : &*known;
+  };
+  auto thread = std::make_unique<ClientThread>(members(), tls_, hello, home_, pace,
+                                               loops_.empty() ? on_members : nullptr);
   if (options_.as_node) thread->run([&] { thread->core().links().view().set_own(*options_.as_node); });
   return thread;
 }

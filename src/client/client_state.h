@@ -16,6 +16,8 @@ class ClientState {
   ClientState(const ClusterFile& cluster, ClientOptions options);
 
   const ClientOptions& options() const { return options_; }
+  /// The latest that it has heard of. It takes no lock, so a forked child may call it.
+  const std::vector<Member>& members() const { return *members_; }
   KnownModels& models() { return models_; }
   /// The loop that asks the catalog.
   ClientThread& first_thread() { return *first_; }
@@ -38,7 +40,7 @@ class ClientState {
     size_t holders = 0;
   };
 
-  std::unique_ptr<ClientThread> start_thread(ClientThread::Pace pace) const;
+  std::unique_ptr<ClientThread> start_thread(ClientThread::Pace pace);
   /// Needs the lock.
   SharedLoop& choose_loop(const StreamRecord& stream, double load);
 
@@ -48,6 +50,8 @@ class ClientState {
   const HomeCells home_;
   KnownModels models_;
   ClientThread* first_ = nullptr;
+  std::deque<std::vector<Member>> heard_members_;  ///< The first loop's. Any may still be being read.
+  std::atomic<const std::vector<Member>*> members_ = &cluster_.nodes;
 
   std::mutex mutex_;  ///< Guards all below.
   std::deque<SharedLoop> loops_;

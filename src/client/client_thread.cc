@@ -16,20 +16,22 @@ constexpr Duration kCountFor = 100ms;
 
 }  // namespace
 
-ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello,
-                           HomeCells home, Pace pace)
+ClientThread::ClientThread(const std::vector<Member>& members, TlsContext tls, const wire::Hello& hello,
+                           HomeCells home, Pace pace,
+                           std::function<void(const std::vector<Member>&)> on_members)
     : pace_(pace),
       network_(loop_.io(), std::move(tls)),
-      core_(loop_, network_, cluster.nodes, hello, home),
+      core_(loop_, network_, members, hello, home),
       links_(core_.links().reachable().size()),
       clock_timer_(loop_.make_timer([this] { set_period(); })),
-      thread_([this] {
+      thread_([this, on_members = std::move(on_members)] {
         pthread_setname_np(pthread_self(), "seamgrid-client");
         sigset_t interrupt;  // It should wake the thread that waits for this one.
         sigemptyset(&interrupt);
         sigaddset(&interrupt, SIGINT);
         pthread_sigmask(SIG_BLOCK, &interrupt, nullptr);
         if (pace_ == Pace::kPrompt) core_.never_rest();
+        core_.links().watch_members(on_members);
         loop_.run();
       }) {}
 

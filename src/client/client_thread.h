@@ -18,8 +18,9 @@ class ClientThread {
     kPrompt,
   };
 
-  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello, HomeCells home,
-               Pace pace);
+  /// `on_members` is as in `Links::watch_members`, or null.
+  ClientThread(const std::vector<Member>& members, TlsContext tls, const wire::Hello& hello, HomeCells home,
+               Pace pace, std::function<void(const std::vector<Member>&)> on_members);
   /// Lingers briefly to send the last commit points and releases, which save the nodes some waiting.
   ~ClientThread();
 

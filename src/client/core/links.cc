@@ -232,6 +232,7 @@ wire::Hello Links::hello_to(NodeId node) const {
 }
 
 void Links::set_members(const std::vector<Member>& members) {
+  if (on_members_) on_members_(members);
   members_.clear();
   for (const Member& member : members) members_.emplace(member.id, member);
   // A link that works is kept, since the node that sent the list may be behind.

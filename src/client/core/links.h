@@ -65,6 +65,11 @@ class Links {
   /// Pings and redials. The more often it is called, the sooner a pause is noticed.
   void tick(Time now);
 
+  /// It is called with each list of members that a node gives, changed or not.
+  void watch_members(std::function<void(const std::vector<Member>&)> on_members) {
+    on_members_ = std::move(on_members);
+  }
+
   ClusterView& view() { return view_; }
   /// As `NodeLink::round_trip`.
   Duration round_trip(NodeId node) const;
@@ -121,6 +126,7 @@ class Links {
   const wire::Hello hello_;
   const HomeCells home_cells_;
   const Handlers handlers_;
+  std::function<void(const std::vector<Member>&)> on_members_;
   ClusterView view_{loop_.random()};
   std::map<NodeId, Member> members_;
   std::set<NodeId> home_;

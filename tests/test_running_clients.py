@@ -1,0 +1,70 @@
+"""What a client that has run for a while must still do."""
+
+import contextlib
+import multiprocessing
+import threading
+import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import seamgrid
+from harness import Cluster, bring_in, kill
+from test_python_clients import memory
+
+
+def test_new_loops_and_forked_children_know_the_new_machines(make_cluster: Callable[..., Cluster]) -> None:
+    nodes = make_cluster(1, "--units", 1)
+    client, first = seamgrid.Cluster(nodes.file), nodes.node(0)["pid"]
+    running = client.open_producer("running", memory())
+    bring_in(nodes, 1, "replace", 0)
+    running.close(120)
+    with contextlib.suppress(ProcessLookupError):
+        kill(first)
+    child = multiprocessing.get_context("fork").Process(target=client.open_producer, args=["child", memory()])
+    child.start()
+    try:
+        client.open_producer("prompt", memory(), low_latency=True).close(120)
+    finally:
+        child.join()
+    assert child.exitcode == 0
+
+
+def test_a_stream_that_makes_progress_is_saved_though_its_neighbour_is_stuck(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    nodes = make_cluster(1, "--units", 1)
+    for user in "stuck", "slow":
+        nodes.run("user", "limit", user, "--unread_mib", 1, "--new")
+    client, events = seamgrid.Cluster(nodes.file), np.ones((150_000, 120), bool)
+    producers = [
+        client.open_producer("q", memory(), when_full="raise", user=user) for user in ("stuck", "slow")
+    ]
+    for producer in producers:
+        producer.append_shots(events)
+    consumer, has_left = seamgrid.Cluster(nodes.file).open_consumer("q", user="slow"), threading.Event()
+
+    def read_in_twenty_seconds() -> None:
+        while not has_left.wait(0.2):
+            consumer.confirm([consumer.read(120) for _ in range(1500)][-1])
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(read_in_twenty_seconds)
+        try:
+            with pytest.raises(seamgrid.Error, match="stuck"), client:
+                pass
+        finally:
+            has_left.set()
+        assert producers[1].acknowledged == producers[1].position.stream_round
+
+
+def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:
+    producer = seamgrid.Cluster(cluster_file).open_producer(uuid.uuid4().hex, memory())
+    producer.append(np.zeros(60, bool))
+    producer.seal()
+    for _ in range(1000):
+        producer.seal(timeout=0)
+    assert producer.position == seamgrid.Position(1, 0, 3)
