@@ -14,7 +14,11 @@ inline void check_cluster_knows_rule(ClusterVersion version, uint8_t rule) {
 
 /// The same for a model of this version.
 inline void check_cluster_knows_model(ClusterVersion version, uint32_t model_version) {
-  if (model_version > 2 && version < (model_version == 3 ? ClusterVersion::k3 : ClusterVersion::k4)) {
+  const ClusterVersion needed = model_version <= 2   ? ClusterVersion::k1
+                                : model_version == 3 ? ClusterVersion::k3
+                                : model_version <= 5 ? ClusterVersion::k4
+                                                     : ClusterVersion::k5;
+  if (version < needed) {
     throw Error(
         "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
         model_version);

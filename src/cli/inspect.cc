@@ -34,7 +34,7 @@ void print_window(const Model& model) {
     fmt::print("window       core of {} rounds, buffer of {}\n", core, buffer);
   }
   fmt::print("endless      {}\n", model.allows_length(kEndless) ? "allowed" : "not allowed");
-  if (model.version() == kMatchedVersion)
+  if (model.is_matched())
     fmt::print("half-passes  by exact matching, not union-find, since most edges end in hubs\n");
 }
 

@@ -28,6 +28,10 @@ constexpr bool has_rule(uint32_t version, Rule rule) {
                                                : Rule::kEnsemble);
 }
 
+inline bool has_rule(const Model& model, Rule rule) {
+  return has_rule(model.steering() != Steering::kNone ? kSteeredVersion : model.version(), rule);
+}
+
 /// Whether several units can share a window. The trials of `ensemble` need all of it at once.
 constexpr bool suits_grids(Rule rule) { return rule != Rule::kEnsemble; }
 

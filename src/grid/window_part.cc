@@ -15,7 +15,7 @@ void GridCounts::add(const GridCounts& part) {
 }
 
 bool fits_grid(const KernelModel& model, const Slab& window) {
-  return model.model().version() == kModelVersion && fits_kernel(model, window);
+  return model.model().suits_grids() && fits_kernel(model, window);
 }
 
 RoundRange input_rounds(const Model& model, const Split& split, BoxIndex box) {

@@ -52,8 +52,8 @@ Model matched_if_mostly_hubs(const Model& model) {
 }
 
 bool half_passes_match(const Model& model) {
-  return model.version() == kMatchedVersion ||
-         (model.steering() == Steering::kWeights && is_mostly_hubs(model));
+  if (model.version() != kSteeredVersion) return model.is_matched();
+  return model.steering() == Steering::kWeights && is_mostly_hubs(model);
 }
 
 Model with_version(const Model& model, uint32_t version) {

@@ -11,7 +11,7 @@ constexpr uint32_t kMostNeighboursOfNoHub = 14;
 /// such a model gets kMatchedVersion, with itself as its `former`. Any other is returned as it is.
 Model matched_if_mostly_hubs(const Model& model);
 
-/// Under kMatchedVersion they do, and under kSteeredVersion if most edges end in hubs.
+/// They do if it `is_matched`, and under kSteeredVersion if most edges end in hubs.
 bool half_passes_match(const Model& model);
 
 /// The same arrays, under kModelVersion or kMatchedVersion.

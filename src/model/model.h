@@ -28,7 +28,10 @@ constexpr uint32_t kMatchedVersion = 4;
 /// That of a model whose rounds may say more than their defects (rounds/steering.h). It has the arrays and
 /// the rules of version 2.
 constexpr uint32_t kSteeredVersion = 5;
-constexpr uint32_t kHighestModelVersion = kSteeredVersion;
+/// That of a model whose backers the earlier versions neglect (model/revised.h). It has the arrays of version
+/// 2. Its half-passes may match, and its rounds may give other weights.
+constexpr uint32_t kRevisedVersion = 6;
+constexpr uint32_t kHighestModelVersion = kRevisedVersion;
 
 /// What a model's rounds say besides their defects.
 enum class Steering : uint32_t {
@@ -219,9 +222,13 @@ class Model {
   /// One of those above, or 1 for a model that release 1 compiled, which only the reference decodes.
   uint32_t version() const { return version_; }
   bool suits_kernel() const { return version_ != 1 && version_ != kRatiosVersion; }
-  /// kNone, unless it has kSteeredVersion.
+  /// Whether it has kMatchedVersion, or is revised from a model whose half-passes match.
+  bool is_matched() const { return is_matched_; }
+  /// Whether several units can share one of its windows.
+  bool suits_grids() const { return suits_kernel() && !is_matched_ && steering_ == Steering::kNone; }
+  /// kNone below kSteeredVersion.
   Steering steering() const { return steering_; }
-  /// The same graph, which must have kModelVersion, with kSteeredVersion.
+  /// The same graph, which must suit the kernel and not be steered yet, with kSteeredVersion.
   Model steered(Steering steering) const;
   const PartTraits& parts() const { return parts_; }
   /// The most rounds between an edge and a backer. Backers lie within the shot at every allowed length.
@@ -283,6 +290,7 @@ class Model {
   Windowing windowing_;
   Round source_length_ = 0;
   bool has_one_length_ = false;
+  bool is_matched_ = false;
   uint32_t observable_count_ = 0;
   uint32_t observable_set_count_ = 0;
   uint32_t constant_observables_ = 0;

@@ -111,7 +111,7 @@ TEST(Model, RefusesEveryTruncationAndAnotherVersion) {
   ModelParts future = chain();
   future.header.version = 7;
   EXPECT_THAT([&] { Model{store_model(future)}; },
-              ThrowsMessage<Error>(AllOf(HasSubstr("version 7"), HasSubstr("versions 1 to 5"))));
+              ThrowsMessage<Error>(AllOf(HasSubstr("version 7"), HasSubstr("versions 1 to 6"))));
 }
 
 TEST(Model, LoadsFromUnalignedBytes) {

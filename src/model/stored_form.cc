@@ -109,7 +109,9 @@ Model Model::trusted(Blob bytes) {
   Model model;
   model.bytes_ = std::move(bytes);
   model.version_ = header.version;
-  if (header.version == kSteeredVersion) model.steering_ = header.steering;
+  if (header.version >= kSteeredVersion) model.steering_ = header.steering;
+  model.is_matched_ =
+      header.version == kMatchedVersion || (header.version == kRevisedVersion && header.is_matched != 0);
   model.folding_ = header.folding;
   model.windowing_ = header.windowing;
   model.source_length_ = header.source_length;
@@ -154,10 +156,11 @@ Model Model::with_windowing(Windowing windowing) const {
 }
 
 Model Model::steered(Steering steering) const {
-  if (version_ != kModelVersion && version_ != kMatchedVersion)
+  if (!suits_kernel() || steering_ != Steering::kNone)
     throw Error("only a model that was compiled from an error model can take other weights in each round");
   ModelHeader header = read_header(bytes_.view());
   header.version = kSteeredVersion;
+  header.is_matched = 0;
   header.steering = steering;
   return with_header(bytes_.view(), header);
 }

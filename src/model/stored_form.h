@@ -29,8 +29,9 @@ struct ModelHeader {
   uint32_t observable_set_count = 1;
   uint32_t constant_observables = 0;
   uint32_t kind_count = 0;
-  uint32_t has_one_length = 0;          ///< 1 if only `source_length` is allowed, though rounds repeat.
-  Steering steering = Steering::kNone;  ///< Read only under kSteeredVersion.
+  uint16_t has_one_length = 0;          ///< 1 if only `source_length` is allowed, though rounds repeat.
+  uint16_t is_matched = 0;              ///< Read only under kRevisedVersion.
+  Steering steering = Steering::kNone;  ///< Read only from kSteeredVersion on.
 };
 
 struct ModelTraits {

@@ -56,7 +56,8 @@ struct RequestHandler {
     StreamRecord wanted = open.wanted;
     wanted.reserved_bytes = kReservedWindows * model.window_bytes;
     wanted.model_bytes = model.model.bytes().size();
-    if (model.model.version() != wanted.rule_version)
+    if (model.model.version() != wanted.rule_version ||
+        !has_rule(model.model, static_cast<Rule>(wanted.rule)))
       return reply({.outcome = Outcome::kRefused,
                     .reason = "the model was compiled for another version of the rules"});
     const Catalog& catalog = parts.control.catalog();

@@ -43,7 +43,7 @@ Duration defect_cost(Rule rule) {
 Duration defect_cost(const Model& model, Rule rule) {
   constexpr int kReferenceSlowness = 50;
   constexpr int kMatchingSlowness = 10;
-  if (model.version() == kMatchedVersion) return defect_cost(rule) * kMatchingSlowness;
+  if (model.is_matched()) return defect_cost(rule) * kMatchingSlowness;
   return defect_cost(rule) * (model.suits_kernel() ? 1 : kReferenceSlowness);
 }
 
@@ -69,7 +69,7 @@ WindowSize::WindowSize(const Model& model) {
 
 Planner::Planner(const Model& model)
     : window_(model),
-      most_slices_(model.version() != kModelVersion
+      most_slices_(!model.suits_grids()
                        ? 0
                        : std::clamp<Round>(
                              window_.rounds / std::max<Round>(kLeastSliceRounds, least_slice_rounds(model)),

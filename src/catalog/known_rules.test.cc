@@ -1,0 +1,15 @@
+#include "catalog/known_rules.h"
+
+#include <gtest/gtest.h>
+
+namespace seamgrid {
+namespace {
+
+TEST(KnownRules, RevisedModelsWaitUntilEveryNodeHasThem) {
+  EXPECT_NO_THROW(check_cluster_knows_model(ClusterVersion::k4, 5));
+  EXPECT_THROW(check_cluster_knows_model(ClusterVersion::k4, 6), Error);
+  EXPECT_NO_THROW(check_cluster_knows_model(ClusterVersion::k5, 6));
+}
+
+}  // namespace
+}  // namespace seamgrid
