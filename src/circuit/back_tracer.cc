@@ -14,6 +14,7 @@ void toggle(Parities& set, uint32_t parity) {
 void BackTracer::include(uint32_t parity, const Instruction& instruction) {
   for (const Target& target : instruction.targets) {
     if (target.sort == Target::Sort::kRecord) include(parity, measurements_ - target.index);
+    if (target.sort == Target::Sort::kPauli) multiply(parity, {&target, 1}, 0);
   }
 }
 

@@ -37,7 +37,7 @@ class BackTracer {
   /// How many measurements come before the present moment.
   int64_t measurements() const { return measurements_; }
   void include(uint32_t parity, int64_t measurement) { toggle(results_[measurement], parity); }
-  /// The results among the targets of a detector or an observable at the present moment.
+  /// The targets of a detector or an observable at the present moment: results, and Paulis.
   void include(uint32_t parity, const Instruction& instruction);
   void multiply(uint32_t parity, uint32_t qubit, Pauli pauli);
 
