@@ -6,6 +6,7 @@ import pytest
 import stim
 
 import seamgrid
+from device_circuits import check_updates, surface_code
 
 CHECKS = "X_ERROR(0.02) 0 1 2 3 4 \n MZZ({}) 0 1 1 2 2 3 3 4 \n" + "".join(
     f"DETECTOR rec[-{k}] rec[-{k + 4}] \n" for k in (4, 3, 2, 1)
@@ -51,3 +52,46 @@ def errors_of_program_and_pymatching(blocks: dict[str, stim.Circuit]) -> tuple[i
 def test_a_program_follows_pauli_targets(asked: str) -> None:
     own, theirs = errors_of_program_and_pymatching(repetition_blocks(CHECKS.format(0) + asked))
     assert own <= 1.5 * theirs + 5
+
+
+def tossed_memory(rounds: int, use: str) -> stim.Circuit:
+    """A coin is measured first and sets the logical state. After the loop, `use` names it as {}."""
+    circuit = stim.Circuit("RX 0 \n M 0") + surface_code(3, rounds, 0.002)
+    start = next(k for k, step in enumerate(circuit) if step.name == "TICK")
+    circuit.insert(start, stim.Circuit("CX rec[-1] 1 rec[-1] 8 rec[-1] 15"))
+    return circuit + stim.Circuit(use.format(f"rec[-{circuit.num_measurements}]"))
+
+
+USES = ["OBSERVABLE_INCLUDE(0) {}", "R 0 \n CX {} 0 \n M 0 \n OBSERVABLE_INCLUDE(0) rec[-1]"]
+
+
+def check_device(device: seamgrid.Device, circuit: stim.Circuit) -> None:
+    bits = circuit.compile_sampler(seed=1).sample(40)
+    for shot in bits:
+        device.end_shot(shot)
+    device.close()
+    check_updates(list(device), circuit, bits, seamgrid.Model.from_stim_circuit(circuit))
+
+
+@pytest.mark.parametrize("use", USES)
+@pytest.mark.parametrize("rounds", [10, 13, 25, 300])
+def test_a_rec_may_reach_across_the_loop(use: str, rounds: int) -> None:
+    circuit = tossed_memory(rounds, use)
+    check_device(seamgrid.Device(circuit), circuit)
+
+
+@pytest.mark.parametrize("use", USES)
+@pytest.mark.parametrize("length", [8, 11, 40, seamgrid.ENDLESS])
+def test_such_a_circuit_has_no_other_length(use: str, length: int) -> None:
+    with pytest.raises(seamgrid.Error, match=r"reach across.*before the loop"):
+        seamgrid.Device(tossed_memory(10, use), rounds_per_shot=length)
+
+
+def test_a_rec_may_reach_far_into_a_loop_of_any_length_that_holds_it() -> None:
+    def memory(rounds: int) -> stim.Circuit:
+        return surface_code(3, rounds, 0.002) + stim.Circuit(f"OBSERVABLE_INCLUDE(0) rec[-{9 + 8 * 24 + 2}]")
+
+    for length, rounds in [(80, 80), (40, 40), (200, 200), (seamgrid.ENDLESS, 150)]:
+        check_device(seamgrid.Device(memory(80), rounds_per_shot=length), memory(rounds))
+    with pytest.raises(seamgrid.Error, match="20"):
+        seamgrid.Device(memory(80), rounds_per_shot=20)

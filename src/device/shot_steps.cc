@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <variant>
 
 #include "base/error.h"
 
@@ -21,9 +22,32 @@ struct Loop {
   circuit::Counts before;
   /// The strides that may be taken from the circuit's own shot, to leave a shot of the model.
   uint64_t spare_strides = 0;
+  /// Of those, so many must stay for each `rec` after the loop to name the result that it names now.
+  uint64_t named_strides = 0;
 };
 
-std::optional<Loop> find_loop(const Circuit& circuit, const Model& model) {
+/// The most results before the first of these instructions that a `rec` of theirs counts back over.
+uint64_t reach_before(std::span<const Instruction> instructions) {
+  uint64_t reach = 0;
+  for (circuit::Counts before; const Instruction& each : instructions) {
+    uint64_t own = reach_before(each.body);
+    for (const circuit::Target& target : each.targets) {
+      if (target.sort == circuit::Target::Sort::kRecord) own = std::max<uint64_t>(own, target.index);
+    }
+    reach = std::max(reach, own - std::min(own, before.measurements));
+    before.add(each.counts, each.passes);
+  }
+  return reach;
+}
+
+/// Why a circuit has shots of only its own length.
+using Obstacle = std::string_view;
+constexpr Obstacle kNoLoop = "put the rounds that repeat in a REPEAT block";
+constexpr Obstacle kRecAcrossLoop =
+    "no `rec` after the loop may reach across the rounds that repeat. Include that result in its observable "
+    "before the loop, or give a circuit of the length that you want";
+
+std::variant<Loop, Obstacle> find_loop(const Circuit& circuit, const Model& model) {
   const auto largest = std::ranges::max_element(circuit.instructions, {}, [](const Instruction& each) {
     return each.counts.measurements == 0 ? 0 : __uint128_t{each.counts.detectors} * each.passes;
   });
@@ -31,9 +55,9 @@ std::optional<Loop> find_loop(const Circuit& circuit, const Model& model) {
   const Round length = model.source_length();
   if (largest->body.empty() || largest->counts.detectors == 0 || largest->counts.measurements == 0 ||
       period == 0)
-    return std::nullopt;
+    return kNoLoop;
   const uint64_t in_period = model.first_detector(head + period, length) - model.first_detector(head, length);
-  if (in_period == 0) return std::nullopt;
+  if (in_period == 0) return kNoLoop;
   const uint64_t shared = std::gcd(in_period, largest->counts.detectors);
   Loop loop{.place = static_cast<size_t>(largest - circuit.instructions.begin()),
             .stride_passes = in_period / shared,
@@ -41,12 +65,21 @@ std::optional<Loop> find_loop(const Circuit& circuit, const Model& model) {
   for (const Instruction& each : std::span(circuit.instructions).first(loop.place))
     loop.before.add(each.counts, each.passes);
   // Passes that are added must lie among the rounds that the model repeats.
-  const uint64_t loop_end = loop.before.detectors + largest->passes * largest->counts.detectors;
-  if (std::max(loop.before.detectors, model.first_detector(head, length)) + in_period >
-      std::min(loop_end, model.first_detector(length - tail, length)))
-    return std::nullopt;
+  const auto has_period_within = [&](uint64_t passes) {
+    return std::max(loop.before.detectors, model.first_detector(head, length)) + in_period <=
+           std::min(loop.before.detectors + passes * largest->counts.detectors,
+                    model.first_detector(length - tail, length));
+  };
+  if (!has_period_within(largest->passes)) return kNoLoop;
+  // And they must come before every result that is named after the loop, or those names would move.
+  const uint64_t reach = reach_before(std::span(circuit.instructions).subspan(loop.place + 1));
+  const uint64_t named_passes = reach == 0 ? 1 : (reach - 1) / largest->counts.measurements + 1;
+  if (named_passes > largest->passes || !has_period_within(largest->passes - named_passes + 1))
+    return kRecAcrossLoop;
   loop.spare_strides = std::min((largest->passes - 1) / loop.stride_passes,
                                 (length - model.folding().slots()) / loop.stride_rounds);
+  loop.named_strides = loop.spare_strides -
+                       std::min(loop.spare_strides, (largest->passes - named_passes) / loop.stride_passes);
   return loop;
 }
 
@@ -126,11 +159,11 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
     : sweep_bits_(circuit.sweep_bits) {
   check_match(circuit, model, shot_length);
   const Round own = model.source_length();
-  const std::optional<Loop> loop = find_loop(circuit, model);
-  if (!loop) {
+  const std::variant<Loop, Obstacle> found = find_loop(circuit, model);
+  const Loop* const loop = std::get_if<Loop>(&found);
+  if (loop == nullptr) {
     if (shot_length != own)
-      throw Error("for shots of another length than {} rounds, put the rounds that repeat in a REPEAT block",
-                  own);
+      throw Error("for shots of another length than {} rounds, {}", own, std::get<Obstacle>(found));
     circuit::Unrolled shot;
     shot.add(circuit.instructions);
     slots_ = steps_of(find_declarations(shot, circuit.qubits), shot.counts().measurements, model, own);
@@ -139,9 +172,9 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
   }
   loop_place_ = loop->place;
   shortest_ = own - loop->spare_strides * loop->stride_rounds;
-  if (shot_length != kEndless &&
-      (shot_length < shortest_ || (shot_length - shortest_) % loop->stride_rounds != 0)) {
-    throw Error("its loop gives shots of {} rounds, or more in steps of {}, but not {}", shortest_,
+  const Round least = shortest_ + loop->named_strides * loop->stride_rounds;
+  if (shot_length != kEndless && (shot_length < least || (shot_length - least) % loop->stride_rounds != 0)) {
+    throw Error("its loop gives shots of {} rounds, or more in steps of {}, but not {}", least,
                 loop->stride_rounds, shot_length);
   }
   const uint64_t all_strides =
@@ -152,6 +185,7 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
        strides = strides > kMostStrides ? all_strides : 3 * strides) {
     if (strides == UINT64_MAX)
       throw Error("its shots can't be endless, since a detector or an observable reaches across its loop");
+    if (strides < loop->named_strides) continue;
     Sample sample = take_sample(circuit, model, *loop, std::min(strides, all_strides));
     if (strides >= all_strides) {
       slots_ = std::move(sample.steps);
