@@ -140,16 +140,17 @@ class Ensemble:
                     sides.join((u, side), (v, side ^ self.flips([(u, v)])))
             spans = {d: 0 for d in self.slab.detectors if self.graph.parts[d] in observed}
             if any(sides[d, 0] == sides[d, 1] for d in spans):
-                self.find_regions(spans, 15)
+                self.find_regions(spans, 15, loops=True)
             else:
                 self.find_regions(
                     self.spans(slacks), min([51, *self.spans(dict.fromkeys(slacks, 1)).values()])
                 )
         return self.result
 
-    def find_regions(self, spans: dict[int, int], distance: int) -> None:
+    def find_regions(self, spans: dict[int, int], distance: int, *, loops: bool = False) -> None:
         n, round_of = 3 * max(distance, 15) // 2, self.model.round_of
         gaps = {round_of[d]: spans[d] for d in sorted(spans, key=spans.__getitem__, reverse=True)}
+        gaps |= {round_of[d]: 0 for d in self.slab.detectors if loops}
         while gaps and min(gaps.values()) <= 12 + n:
             gap, middle = min((gap, r) for r, gap in gaps.items())
             most, begin, end = gap + 15 + 9 * n // 10, middle, middle

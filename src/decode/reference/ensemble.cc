@@ -46,7 +46,7 @@ class Refiner {
     const std::vector<int64_t> spans = loops ? std::vector<int64_t>(graph_.boundary() + 1) : spans_by(slack);
     const Effort effort(loops ? 0 : std::ranges::min(spans_by([](const Link&) { return 1; })));
 
-    std::vector<int64_t> gaps(graph_.rounds(), kFar);
+    std::vector<int64_t> gaps(graph_.rounds(), loops ? 0 : kFar);
     for_each_observed(0, graph_.rounds(),
                       [&](int64_t round, Vertex v) { gaps[round] = std::min(gaps[round], spans[v]); });
     while (std::ranges::min(gaps) <= effort.gate) {
