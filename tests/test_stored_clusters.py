@@ -37,7 +37,7 @@ class Stored:
         subprocess.run(["tar", "-xf", self.folder / "cluster.tar.xz", "-C", directory, *members], check=True)
 
 
-FIRST, SECOND, THIRD = Stored(1, 60), Stored(2, 200), Stored(3, 200)
+FIRST, SECOND, THIRD, FOURTH = Stored(1, 60), Stored(2, 200), Stored(3, 200), Stored(4, 200)
 
 
 @pytest.fixture
@@ -88,7 +88,9 @@ def check(client: sg.Cluster, stored: Stored, name: str) -> None:
     assert np.array_equal(predictions, stored.arrays[f"{name}.predictions"][cursor // stored.length :])
 
 
-@pytest.mark.parametrize("stored", [FIRST, SECOND, THIRD], ids=["e471366", "f6cc9c6", "843e18f"])
+@pytest.mark.parametrize(
+    "stored", [FIRST, SECOND, THIRD, FOURTH], ids=["e471366", "f6cc9c6", "843e18f", "c689fd7a"]
+)
 def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
     cluster = stored_cluster
 
@@ -107,7 +109,7 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
             finish(client, stored, name)
         check(client, stored, name)
 
-    wait_until(lambda: cluster.status()["cluster_version"] == 4)
+    wait_until(lambda: cluster.status()["cluster_version"] == 5)
     producer = client.open_producer("new", stored.circuit)
     producer.append_shots(stored.arrays["shots"])
     producer.close(TIMEOUT)
@@ -143,7 +145,7 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     words = [PROGRAM, "node", "--cluster", cluster.file, "--id", "2", "--dir", data, "--units", "1"]
     with subprocess.Popen(words, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"}) as node:
         try:
-            wait_until(lambda: cluster.status()["cluster_version"] == 4)
+            wait_until(lambda: cluster.status()["cluster_version"] == 5)
             time.sleep(5)  # It could have saved the upgraded catalog by now.
         finally:
             kill(node.pid)
@@ -152,7 +154,7 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     check(sg.Cluster(cluster.file), stored, "closed")
 
 
-@pytest.mark.parametrize("stored", [SECOND, THIRD], ids=["f6cc9c6", "843e18f"])
+@pytest.mark.parametrize("stored", [SECOND, THIRD, FOURTH], ids=["f6cc9c6", "843e18f", "c689fd7a"])
 def test_its_jobs_end_with_their_exact_counts(
     stored_cluster: Cluster, stored: Stored, tmp_path: Path
 ) -> None:
