@@ -17,12 +17,18 @@ NameGroup name_group(const StreamRecord& stream) {
   return checksum(bytes_of(stream.name), checksum(bytes_of(stream.user)));
 }
 
+void Lineage::add(const Term& term) {
+  is_uncut = has_all_terms() && terms.size() < kMaxTerms;
+  terms.push_back(term);
+  terms.erase(terms.begin(), terms.end() - std::min(terms.size(), kMaxTerms));
+}
+
 uint64_t Lineage::origin_of(uint64_t revision) const {
   if (const auto found = merged.find(revision); found != merged.end()) return found->second;
   const std::vector<Term>& list = revision >= base ? terms : earlier_terms;
   const auto next = std::ranges::upper_bound(list, revision, {}, &Term::first_revision);
   if (next != list.begin()) return std::prev(next)->id;
-  return revision >= base && terms.size() < kMaxTerms ? base : 0;
+  return revision >= base && has_all_terms() ? base : 0;
 }
 
 bool Lineage::has_parted(uint64_t revision, uint64_t origin) const {

@@ -129,7 +129,9 @@ struct Term {
 
 /// Where a catalog comes from.
 struct Lineage {
-  static constexpr size_t kMaxTerms = 32;
+  static constexpr size_t kMaxTerms = 1024;
+  /// Releases before 0.4.0 cut `terms` down to this whenever they write the metadata.
+  static constexpr size_t kTermsOfEarlierReleases = 32;
 
   /// Added to etcd's revisions. Each recovery raises it past every revision that any node can have seen.
   uint64_t base = 0;
@@ -141,9 +143,15 @@ struct Lineage {
   std::vector<Term> earlier_terms;
   /// The streams that a recovery took from another history, each with its origin there.
   std::map<StreamId, uint64_t> merged;
-  SG_FIELDS(base, gaps, terms, earlier_terms, merged)
+  /// None has been cut from `terms`. An earlier release drops this when it cuts them.
+  bool is_uncut = false;
+  SG_FIELDS(base, gaps, terms, earlier_terms, merged, is_uncut)
   bool operator==(const Lineage&) const = default;
 
+  /// Whether `terms` goes back to `base`.
+  bool has_all_terms() const { return is_uncut || terms.size() < kTermsOfEarlierReleases; }
+  bool is_in_term(uint64_t number) const { return !terms.empty() && terms.back().number == number; }
+  void add(const Term& term);
   /// The id of the term that gave out this revision, or 0 if that is unknown.
   uint64_t origin_of(uint64_t revision) const;
   /// Whether this history is known to have the revision from another term than `origin`.
@@ -160,7 +168,7 @@ struct DeletionCount {
   bool operator==(const DeletionCount&) const = default;
 };
 
-/// The certificate of a machine that was removed.
+/// The certificate of a machine that was removed, or may be.
 struct RevokedMachine {
   NodeId node = 0;
   std::string serial;  ///< In hex.
@@ -202,9 +210,11 @@ struct Catalog {
   std::vector<RevokedMachine> deferred_revocations;
   /// The ids of the machines that have been removed, which an old cluster file may still name.
   std::vector<NodeId> former_members;
+  /// Those with which nodes have run since cluster version 5, until they are revoked.
+  std::vector<RevokedMachine> used_certificates;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
             identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations,
-            former_members)
+            former_members, used_certificates)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }

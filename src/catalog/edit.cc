@@ -116,9 +116,7 @@ ClusterMetadata CatalogEdit::next_metadata() const {
   std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));
   for (const RevokedMachine& machine : next.revoked_machines) std::erase(next.deferred_revocations, machine);
   std::ranges::copy(former_members_, std::back_inserter(next.former_members));
-  std::vector<Term>& terms = next.lineage.terms;
-  if (terms.empty() || terms.back().number != term_) terms.push_back({.number = term_, .id = random_id()});
-  terms.erase(terms.begin(), terms.end() - std::min(terms.size(), Lineage::kMaxTerms));
+  if (!next.lineage.is_in_term(term_)) next.lineage.add({.number = term_, .id = random_id()});
   return next;
 }
 

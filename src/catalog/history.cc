@@ -10,23 +10,24 @@ namespace {
 
 // Raft's log matching: the copy's last term must be in the history, and have lasted up to the copy's
 // revision.
-bool has_copys_last_term(const Catalog& copy, const std::vector<Term>& terms) {
+bool has_copys_last_term(const Catalog& copy, const Lineage& lineage) {
+  const std::vector<Term>& terms = lineage.terms;
   auto next = terms.begin();
   if (!copy.lineage.terms.empty()) {
     const auto same = std::ranges::find(terms, copy.lineage.terms.back());
     if (same != terms.end()) {
       next = same + 1;
-    } else if (terms.size() < Lineage::kMaxTerms) {
-      return false;  // None has been forgotten.
+    } else if (lineage.has_all_terms() || terms.size() == Lineage::kMaxTerms) {
+      return false;  // Only what an earlier release forgot is excused, since that was soon.
     }
   }
   return next == terms.end() || next->first_revision > copy.revision;
 }
 
-/// A copy that release 0.2.0 saved has none.
-StreamRecord without_sizes(StreamRecord stream) {
-  stream.reserved_bytes = stream.model_bytes = 0;
-  return stream;
+/// An earlier release drops the later fields from its copy, so they prove no damage. Never add one here.
+auto kept_by_every_release(const StreamRecord& stream) {
+  return std::tie(stream.user, stream.name, stream.model_id, stream.rule, stream.rule_version,
+                  stream.background, stream.replicas, stream.placement, stream.moving_to);
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ Ancestry ancestry(const Catalog& copy, const Catalog& offered) {
   if (offered.identity != copy.identity) return Ancestry::kForeign;
   if (offered.lineage.base > copy.lineage.base) return Ancestry::kRecovered;
   const bool descends = offered.founding == copy.founding && offered.revision >= copy.revision &&
-                        has_copys_last_term(copy, offered.lineage.terms);
+                        has_copys_last_term(copy, offered.lineage);
   return descends ? Ancestry::kDescendant : Ancestry::kDiverged;
 }
 
@@ -49,8 +50,8 @@ void check_records_agree(const Catalog& one, const Catalog& other) {
     if (id > older.revision) continue;
     const StreamRecord* const known = older.stream(id);
     if (known == nullptr || known->token != stream.token ||
-        (stream.placement <= older.revision && *known != stream &&
-         without_sizes(*known) != without_sizes(stream))) {
+        (stream.placement <= older.revision &&
+         kept_by_every_release(*known) != kept_by_every_release(stream))) {
       throw Error("etcd's record of stream {} isn't the one that this node has seen", id);
     }
     ++kept;

@@ -9,7 +9,7 @@ namespace seamgrid {
 
 enum class Ancestry : uint8_t {
   kDescendant,  ///< It has every change that the copy has seen. Anything descends from revision 0.
-  kDiverged,    ///< It is older, or went another way.
+  kDiverged,    ///< It is older, went another way, or is too much later to tell.
   kRecovered,   ///< An operator has rebuilt the catalog since the copy was made.
   kForeign,     ///< It is another cluster's.
 };

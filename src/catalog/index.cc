@@ -41,13 +41,14 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.revoked_machines,
           catalog.last_command,
           catalog.deferred_revocations,
-          catalog.former_members};
+          catalog.former_members,
+          catalog.used_certificates};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
            catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines, catalog.last_command,
-           catalog.deferred_revocations, catalog.former_members) = fields();
+           catalog.deferred_revocations, catalog.former_members, catalog.used_certificates) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

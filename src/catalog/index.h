@@ -19,8 +19,9 @@ struct ClusterMetadata {
   uint64_t last_command = 0;
   std::vector<RevokedMachine> deferred_revocations;
   std::vector<NodeId> former_members;
+  std::vector<RevokedMachine> used_certificates;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
-            revoked_machines, last_command, deferred_revocations, former_members)
+            revoked_machines, last_command, deferred_revocations, former_members, used_certificates)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);

@@ -67,11 +67,29 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   merged.apply({merged->revision, {metadata}});
 }
 
+/// Whether both remember which term gave out the copy's revision, and agree.
+bool has_passed_through(const Catalog& copy, const Catalog& newest) {
+  const uint64_t origin = copy.lineage.origin_of(copy.revision);
+  return origin != 0 && origin == newest.lineage.origin_of(copy.revision);
+}
+
+bool is_surely_ancestor(const Catalog& copy, const Catalog& newest) {
+  return ancestry(copy, newest) == Ancestry::kDescendant &&
+         (newest.lineage.has_all_terms() || has_passed_through(copy, newest));
+}
+
+/// For a stream of that copy's node. An id whose term is forgotten may have been another history's.
+bool has_surely_deleted(const Catalog& newest, const StreamRecord& stream, const Catalog& copy) {
+  return newest.deleted(stream) && ((stream.origin != 0 && newest.lineage.origin_of(stream.id) != 0) ||
+                                    has_passed_through(copy, newest) || is_surely_ancestor(copy, newest));
+}
+
 /// Takes in what a copy has seen that the newest never did.
 void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, RebuiltCatalog& result) {
   for (const auto& [id, stream] : copy.streams) {
     const StreamRecord known = copy.with_origin(stream);
-    if (copy.lineage.base == newest.lineage.base || !newest.deleted(known)) keep(known, merged, result);
+    if (copy.lineage.base == newest.lineage.base || !has_surely_deleted(newest, known, copy))
+      keep(known, merged, result);
   }
 }
 
@@ -100,11 +118,10 @@ void take_later_limits(const User& known, User& user) {
 
 /// Ends the present terms.
 void leap(Lineage& lineage, uint64_t last_revision, uint64_t base) {
-  constexpr size_t kMaxEarlierTerms = 4 * Lineage::kMaxTerms;
   std::vector<Term>& earlier = lineage.earlier_terms;
   earlier.push_back({.id = lineage.origin_of(lineage.base), .first_revision = lineage.base});
   std::ranges::copy(std::exchange(lineage.terms, {}), std::back_inserter(earlier));
-  earlier.erase(earlier.begin(), earlier.end() - std::min(earlier.size(), kMaxEarlierTerms));
+  earlier.erase(earlier.begin(), earlier.end() - std::min(earlier.size(), Lineage::kMaxTerms));
   lineage.gaps.emplace_back(last_revision + 1, base);
   lineage.base = base;
 }
@@ -165,8 +182,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
                 result.source);
   IndexedCatalog merged(newest);
   for (const NodeId node : nodes) {
-    if (ancestry(copies.at(node), newest) != Ancestry::kDescendant)
-      merge(copies.at(node), newest, merged, result);
+    if (!is_surely_ancestor(copies.at(node), newest)) merge(copies.at(node), newest, merged, result);
   }
   std::vector<StreamRecord> in_journals;
   std::set<StreamId> missed_moves;
@@ -174,6 +190,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     if (std::ranges::count(nodes, node) == 0) continue;
     const Catalog& copy = copies.at(node);
     for (const StreamRecord& stream : streams) {
+      if (stream.name.empty() || has_surely_deleted(newest, stream, copy)) continue;
       in_journals.push_back(stream);
       if (copy.stream(stream.id) && copy.lineage.base == newest.lineage.base) missed_moves.insert(stream.id);
     }
@@ -185,7 +202,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     if (missed_moves.erase(stream.id) != 0 && listed && !listed->moving_to.empty() &&
         listed->placement > stream.placement)
       stream.placement = base;
-    if (!stream.name.empty() && !newest.deleted(stream)) keep(stream, merged, result);
+    keep(stream, merged, result);
   }
 
   Catalog& catalog = result.catalog = *merged;
@@ -195,7 +212,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     std::ranges::copy(later_revocations(copy, catalog), std::back_inserter(catalog.revoked_machines));
     std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
-    if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
+    if (is_surely_ancestor(copy, newest)) continue;
     if (copy.lineage.base == newest.lineage.base) note_disputed_limits(copy, newest, result);
     for (const auto& [id, job] : copy.jobs) {
       if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
@@ -203,7 +220,8 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   }
   for (auto& [id, member] : catalog.members) member.is_new = false;  // It may have served since this copy.
   catalog.founding = random_name();
-  catalog.version = kProgramVersion;
+  // It rises as usual, since a member that is away may have yet to be upgraded.
+  for (const NodeId node : nodes) catalog.version = std::max(catalog.version, copies.at(node).version);
   catalog.deleted_by.clear();
   leap(catalog.lineage, newest.revision, base);
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);

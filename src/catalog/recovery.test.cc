@@ -44,10 +44,11 @@ TEST(Ancestry, AForkStaysAForkWhenItsRevisionCatchesUp) {
   EXPECT_EQ(ancestry(further_in_the_same_term, ours), Ancestry::kDiverged);
 }
 
-TEST(Ancestry, ACopyFromBeforeTheRememberedTermsIsAnAncestor) {
+TEST(Ancestry, ACopyFromBeforeTheTermsThatAnEarlierReleaseKeptIsAnAncestor) {
   Catalog much_later = trunk();
   much_later.revision = 90000;
-  much_later.lineage.terms.assign(Lineage::kMaxTerms, {.number = 50, .id = 5, .first_revision = 80000});
+  much_later.lineage.terms.assign(Lineage::kTermsOfEarlierReleases,
+                                  {.number = 50, .id = 5, .first_revision = 80000});
   EXPECT_EQ(ancestry(trunk(), much_later), Ancestry::kDescendant);
   much_later.identity = 8;
   EXPECT_EQ(ancestry(trunk(), much_later), Ancestry::kForeign);
@@ -445,6 +446,55 @@ TEST(Recovery, TakesAMoveThatTheLastOneMissedAndUndoesOneThatBeganWithoutIt) {
   EXPECT_EQ(rebuilt().replicas, real.replicas);
   EXPECT_THAT(rebuilt().moving_to, ElementsAre());
   EXPECT_EQ(rebuilt().placement, base);
+}
+
+/// After so many more leaders, each of which wrote something.
+Catalog later(Catalog catalog, size_t terms, bool by_earlier_release) {
+  Lineage& lineage = catalog.lineage;
+  for (; terms != 0; --terms, catalog.revision += kStreamsPerTransaction) {
+    const Term last = lineage.terms.back();
+    lineage.add({last.number + 1, last.id + 100, catalog.revision + 1});
+    if (!by_earlier_release) continue;
+    lineage.is_uncut = false;
+    if (lineage.terms.size() > Lineage::kTermsOfEarlierReleases) lineage.terms.erase(lineage.terms.begin());
+  }
+  return catalog;
+}
+
+TEST(Rebuild, KeepsBothSidesOfAForkHoweverLongEitherHasLasted) {
+  const std::vector<size_t> lengths{0, 29, 30, 31, 32, 40, 1021, 1022, 1023, 1024, 3000};
+  for (const bool by_earlier_release : {false, true}) {
+    for (const size_t our_terms : lengths) {
+      for (const size_t their_terms : lengths) {
+        SCOPED_TRACE(fmt::format("{} and {} terms, {}", our_terms, their_terms, by_earlier_release));
+        Catalog ours = later(branch(31, 1024, "ours", 2000), our_terms, by_earlier_release);
+        ours.jobs["job"] = {"job", "ada", "night", {{.tag = 5}}};
+        const Catalog theirs = later(branch(32, 1152, "theirs", 2000), their_terms, by_earlier_release);
+        ASSERT_TRUE(by_earlier_release || ancestry(ours, theirs) == Ancestry::kDiverged);
+        const Catalog merged = rebuild_catalog({{0, theirs}, {1, ours}}, recovery_base(0)).catalog;
+        ASSERT_EQ(merged.streams.size(), 3U);
+        ASSERT_TRUE(merged.jobs.contains("job"));
+        ASSERT_EQ(recovered_from({{0, recovered_from({{0, theirs}})}, {1, ours}}).streams.size(), 3U);
+      }
+    }
+  }
+}
+
+TEST(Rebuild, AnAncestorThatIsRememberedBringsNothingBack) {
+  const Catalog absent = branch(31, 1024, "deleted", 2000);
+  Catalog newest = later(absent, 1000, /*by_earlier_release=*/false);
+  newest.streams.clear();
+  EXPECT_EQ(ancestry(absent, newest), Ancestry::kDescendant);
+  EXPECT_THAT(recovered_from({{0, newest}, {1, absent}}).streams, ElementsAre());
+}
+
+TEST(Rebuild, KeepsTheHighestVersionOfAnyCopy) {
+  Catalog newest = branch(31, 1024, "ours", 9000);
+  Catalog other = branch(32, 1152, "theirs", 2000);
+  newest.version = ClusterVersion::k2;
+  other.version = ClusterVersion::k4;
+  EXPECT_EQ(recovered_from({{0, newest}}).version, ClusterVersion::k2);
+  EXPECT_EQ(recovered_from({{0, newest}, {1, other}}).version, ClusterVersion::k4);
 }
 
 }  // namespace

@@ -135,7 +135,8 @@ void CatalogFollower::run_plans(const Member& endpoint, uint64_t term) {
         request = active_.erase(request);
       }
     }
-    if (edit.writes_wanted() == 0) return std::nullopt;
+    has_marked_ |= catalog->lineage.is_in_term(term);
+    if (edit.writes_wanted() == 0 && has_marked_) return std::nullopt;
     return edit.transaction();
   });
   // Whether or not it commits, the next step reads the catalog and asks the plans again.

@@ -65,6 +65,9 @@ class CatalogFollower {
   std::vector<Request> arrived_;  ///< Guarded by `mutex_`.
 
   // Only `step` uses these.
+  /// A term in which this run followed etcd has its mark. A restore starts nodes, and so forks the catalog
+  /// even if only rounds are written after it.
+  bool has_marked_ = false;
   bool has_read_whole_ = false;  ///< A saved copy has no tombstones.
   std::deque<Request> active_;   ///< Oldest first. Each arrived before the latest read began.
   Time next_read_;

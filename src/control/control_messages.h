@@ -29,7 +29,10 @@ struct AskStatus {
 struct RebuildCatalog {
   uint64_t base = 0;
   std::optional<Catalog> catalog;
-  SG_FIELDS(base, catalog)
+  /// The sender's. It rebuilds the catalog, and would drop the fields that it lacks. Releases before 0.4.0
+  /// don't say.
+  ClusterVersion program = ClusterVersion::k1;
+  SG_FIELDS(base, catalog, program)
 };
 /// Lets the node's streams that wait for copies that are lost go on from the best that remain.
 struct AcceptLosses {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "control/credentials.h"
 
 namespace seamgrid {
 namespace {
@@ -99,6 +100,12 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
     const auto* const order = std::get_if<RebuildCatalog>(&request.body);
+    if (order != nullptr && order->program < kProgramVersion) {
+      constexpr std::string_view kReason =
+          "this `recover` is older than the node; use release " SEAMGRID_VERSION;
+      log_refusal("seamgrid recover", kReason);  // Earlier releases don't print it.
+      throw Error("{}", kReason);
+    }
     order != nullptr ? backend_.rebuild(*order)
                      : backend_.accept_losses(std::get<AcceptLosses>(request.body));
     return pack(true);

@@ -300,6 +300,8 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
     if (!node.reply) continue;
     if (node.reply->etcd.program < kProgramVersion)
       throw Error("node {} runs an older program; upgrade it first", id);
+    if (node.reply->etcd.program > kProgramVersion)
+      throw Error("node {} runs a newer program; use that one's `recover`", id);
     copies[id] = node.reply->catalog;
     unlisted[id] = node.reply->report.unlisted_streams;
     lacked_results[id] = node.reply->report.lacked_results;
@@ -448,7 +450,9 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
   // The old etcd stops first, so that no change is made after the copies are read.
   ClusterStatus now;
   wait_for("the nodes to stop their etcd", now, [&] {
-    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members, RebuildCatalog{base}, kRequestTimeout);
+    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
+                                    RebuildCatalog{.base = base, .program = kProgramVersion},
+                                    kRequestTimeout);
     now = status();
     return has_stopped_for(now, report.present, base);
   });
@@ -456,7 +460,7 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
       report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base));
   check_swaps(rebuilt, gone_);  // Other nodes may answer by now.
   cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
-                              RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
+                              RebuildCatalog{base, rebuilt.catalog, kProgramVersion}, kRequestTimeout);
 }
 
 void Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const {
