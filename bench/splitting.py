@@ -5,6 +5,7 @@ coverage    How many of 100 independent 95% intervals cover the exact rate of a 
             many cover their own mean for a circuit.
 rare        The same for repetition codes with random rare links, bursts and shortcuts.
 burst       The same for a circuit with one rare burst, against Stim's shots with the burst certain.
+patches     One estimate each of random codes side by side, against their exact rates.
 cost        The CPU time of one point.
 """
 
@@ -16,6 +17,7 @@ import operator
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +26,9 @@ import stim
 
 import seamgrid
 from seamgrid.circuits import modular_memory
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
+import random_patches
 
 PROGRAM = Path(sys.executable).with_name("seamgrid")
 KEYS = ("distance", "p_bulk", "p_seam", "modules", "basis", "rule")
@@ -195,19 +200,41 @@ def burst(arguments: argparse.Namespace) -> None:
     print_coverage(f"{own:.1e} without it, {errors} errors with it", points, own + chance * errors / shots)
 
 
+def patches(arguments: argparse.Namespace) -> None:
+    verdicts, ratios = Counter[str](), []
+    for seed in range(arguments.first_seed, arguments.first_seed + arguments.models):
+        codes, rule = random_patches.random_patches(seed)
+        truth = random_patches.exact_rate(codes, rule)
+        with tempfile.NamedTemporaryFile(suffix=".stim") as file:
+            Path(file.name).write_text(random_patches.circuit_of(codes))
+            try:
+                (point,) = split({"circuit": file.name, "rule": rule}, arguments.error)
+            except subprocess.CalledProcessError as refusal:
+                verdicts["refused"] += 1
+                print(seed, rule, "refused", refusal.stdout, flush=True)
+                continue
+        low, high = point["per_shot_low"], point["per_shot_high"]
+        verdicts[verdict := "low" if high < truth else "high" if low > truth else "covers"] += 1
+        ratios.append(point["per_shot"] / truth)
+        seconds = point["splitting"]["cpu_seconds"]
+        print(seed, rule, verdict, f"{truth:.2e} {ratios[-1]:.2f} {seconds:.1f} s", flush=True)
+    print(dict(verdicts), "of the truth:", np.percentile(ratios, [0, 50, 100]).round(2))
+
+
 def cost(arguments: argparse.Namespace) -> None:
     (point,) = split(circuit_of(arguments), arguments.error)
     print({key: point[key] for key in ("d", "p_seam", "per_round", "splitting")})
 
 
 def main() -> None:
-    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, cost)}
+    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, patches, cost)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--error", type=float, default=0.1, help="max_relative_error")
     parser.add_argument("--distance", type=int, default=21)
     parser.add_argument("--p_seam", type=float, default=0.01)
     parser.add_argument("--models", type=int, default=40)
+    parser.add_argument("--first_seed", type=int, default=1000)
     parser.add_argument("--copies", type=int, default=100)
     parser.add_argument("--circuit", type=Path, nargs="*", default=[], help="named such as d=3,rounds=9.stim")
     arguments = parser.parse_args()

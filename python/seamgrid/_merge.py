@@ -10,7 +10,7 @@ from pathlib import Path
 import sinter
 
 from seamgrid import _core
-from seamgrid._points import Point, Runs, grouped
+from seamgrid._points import EARLIER_SPLITTING, Point, Runs, grouped
 from seamgrid._sources import Source, check_independent, read_source
 
 
@@ -77,7 +77,9 @@ def read_points(paths: Sequence[Path]) -> list[Point]:
     estimates = (point for source in sources for point in source.estimates.values())
     pooled = [
         replace(max(same, key=lambda point: len(point.decoder)), runs=_all_runs(same))
-        for same in grouped(estimates, lambda point: point.strong_id).values()
+        for same in grouped(
+            estimates, lambda point: (point.strong_id, EARLIER_SPLITTING in point.decoder)
+        ).values()
     ]
     points = []
     for alike in grouped([*map(Point.from_row, rows.values()), *pooled], _experiment).values():

@@ -18,6 +18,8 @@ K = TypeVar("K")
 Z_95 = 1.959964
 # The decoders of results in format version 1, which guessed how many rounds a Stim file's shot has.
 _FIRST_RELEASE = ("seamgrid-plain", "seamgrid-correlated")
+# It ends the decoder of an estimate by method 1, which may be far too low and so gets a curve of its own.
+EARLIER_SPLITTING = " (splitting of 0.3.0)"
 # These say where a point came from, and are no setting of the experiment.
 _ORIGIN_KEYS = ("user", "file", "noise_id", "decoding_id", "observables")
 
@@ -82,7 +84,9 @@ class Point:
         """From tallies.json. How a rate was found is no setting, so it shares a curve with counted ones."""
         metadata = {key: value for key, value in stored["metadata"].items() if key != "estimator"}
         split = stored["split"]
-        point = Point.from_row(sinter.TaskStats(stored["strong_id"], stored["decoder"], metadata))
+        is_earlier = split["runs"] and split.get("method", 1) == 1
+        decoder = stored["decoder"] + (EARLIER_SPLITTING if is_earlier else "")
+        point = Point.from_row(sinter.TaskStats(stored["strong_id"], decoder, metadata))
         return replace(point, runs=Runs(int(split["runs"]), float(split["sum"]), float(split["norm"])))
 
     @property

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "sweep/results/display.h"
+#include "sweep/splitting/fault_space.h"
 
 namespace seamgrid {
 namespace {
@@ -54,6 +55,7 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
           "splitting needs shots that end, with at most {} defects and rounds; give them fewer rounds",
           short_count(kMostShotWork));
     }
+    if (is_split(entry)) splitting::check_shot_size(entry.device->model, entry.shot_length);
     if (suits_no_stream(entry.entry) && needs_log(entry)) {
       throw Error(
           "streams can't postselect or compare rules; leave out `rate`, `logged` and the times, and give "

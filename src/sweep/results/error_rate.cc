@@ -151,7 +151,8 @@ ErrorRate split_rate(const SplitTally& tally, std::optional<Round> rounds, uint3
       std::exp(std::hypot((1.96 + 2.37 / freedom + 3.1 / freedom / freedom) * tally.relative_error(),
                           splitting::Policy::kLeftOut));
   const double mean = std::min(tally.sum / static_cast<double>(tally.runs), 1.0);
-  ErrorRate rate{Flag::kNone, {mean, mean / factor, std::min(mean * factor, 1.0)}};
+  const double unseen = 1 + splitting::Policy::kUnseenExcess / static_cast<double>(tally.runs);
+  ErrorRate rate{Flag::kNone, {mean, mean / factor, std::min(mean * factor * unseen, 1.0)}};
   const auto [value, low, high] = rate.per_shot;
   if (high >= 0.5) return {Flag::kSaturated, rate.per_shot};
   if (rounds.value_or(kEndless) == kEndless) return rate;

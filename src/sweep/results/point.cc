@@ -48,22 +48,23 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device, const
   return metadata;
 }
 
-std::string experiment_of(const std::string& rule, const std::string& noise_id, const Model& model,
+std::string experiment_of(const SweepPoint& point, const std::string& noise_id, const Model& model,
                           const std::string& model_id) {
-  return nlohmann::json{{"noise", noise_id},
-                        {"model", model_id},
-                        {"rule", rule},
-                        {"rule_version", kRuleVersion},
-                        {"core", model.windowing().core},
-                        {"buffer", model.windowing().buffer}}
-      .dump();
+  nlohmann::json experiment{{"noise", noise_id},
+                            {"model", model_id},
+                            {"rule", point.rule},
+                            {"rule_version", kRuleVersion},
+                            {"core", model.windowing().core},
+                            {"buffer", model.windowing().buffer}};
+  if (point.is_estimated()) experiment["split_method"] = kSplitMethod;
+  return experiment.dump();
 }
 
 std::string former_id_of(const SweepPoint& point, const Device& device) {
   const Model* const former = device.model.former();
   if (former == nullptr) return "";
   const std::string& noise = device.former_noise_id.empty() ? device.noise_id : device.former_noise_id;
-  const std::string experiment = experiment_of(point.rule, noise, *former, former->id());
+  const std::string experiment = experiment_of(point, noise, *former, former->id());
   nlohmann::json metadata = point.metadata;
   metadata["noise_id"] = noise.substr(0, kNoiseDigits);
   return experiment == point.experiment ? "" : strong_id_of(experiment, metadata);
@@ -73,7 +74,7 @@ std::string misdrawn_id_of(const SweepPoint& point, const Device& device, const 
   const std::string& noise = device.facts.misdrawn_noise_id;
   nlohmann::json metadata = point.metadata;
   metadata["noise_id"] = label_of(noise, device.model);
-  return strong_id_of(experiment_of(point.rule, noise, device.model, model_id), metadata);
+  return strong_id_of(experiment_of(point, noise, device.model, model_id), metadata);
 }
 
 }  // namespace
@@ -111,7 +112,7 @@ SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::s
   SweepPoint point{.rule = std::string(rule_name(entry.rule)),
                    .metadata = metadata_of(entry, device, model_id)};
   point.decoder = decoder_name(entry.rule);
-  const std::string experiment = experiment_of(point.rule, device.noise_id, device.model, model_id);
+  const std::string experiment = experiment_of(point, device.noise_id, device.model, model_id);
   point.strong_id = strong_id_of(experiment, point.metadata);
   if (std::holds_alternative<StimFile>(entry.source)) {
     point.experiment = experiment;

@@ -30,7 +30,7 @@ void from_json(const nlohmann::json& json, Tally& tally) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded,
                                    experiment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitTally, finished, size, is_sized, trials, runs, sum, norm, decoded,
-                                   seconds, run_seconds)
+                                   seconds, run_seconds, method)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
@@ -214,7 +214,10 @@ nlohmann::json stored_form(const Tallies& tallies) {
 
 Tallies tallies_from(nlohmann::json stored) {
   if (stored.at("version") == 1) migrate_from_version_1(stored);
-  for (nlohmann::json& point : stored.at("points")) point.emplace("experiment", "");
+  for (nlohmann::json& point : stored.at("points")) {
+    point.emplace("experiment", "");
+    if (point.contains("split")) point["split"].emplace("method", 1);
+  }
   if (stored.at("version") < kTalliesVersion) stored["own"] = nlohmann::json::object();
   auto tallies = stored.get<Tallies>();
   for (auto& [strong_id, point] : tallies.points)

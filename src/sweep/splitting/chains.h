@@ -6,16 +6,17 @@
 
 namespace seamgrid::splitting {
 
-/// A mechanism with one or two detectors. A chain fails when half of its links do, so its chance goes as the
-/// product of the square roots of their rates.
 struct Link {
-  std::array<uint32_t, 2> ends;
-  uint64_t observables;  ///< A hash that adds up as they do.
-  double rate;
-
-  double cost(double heat) const { return -std::log(-std::expm1(-4 * heat * rate)) / 2; }
-  uint32_t other_end(uint32_t end) const { return ends[0] ^ ends[1] ^ end; }
+  std::array<uint32_t, 2> ends;  ///< Only the second may be the boundary.
+  uint64_t observables;          ///< A hash that adds up as they do.
+  double cost;
 };
+
+inline uint32_t other_end(std::array<uint32_t, 2> ends, uint32_t end) { return ends[0] ^ ends[1] ^ end; }
+
+/// A chain fails when half of its links do, so its chance goes as the product of the square roots of their
+/// rates. But it takes an erasure on every link. This is minus the logarithm of a link's factor.
+double link_cost(double rate, double heralded_rate = 0);
 
 uint64_t hash_of(std::span<const uint64_t> observables);
 
@@ -25,10 +26,15 @@ struct Way {
   uint64_t observables = 0;
   const Link* first = nullptr;
   uint32_t length = 0;
+  uint32_t root = 0;
 };
 
 /// By detector.
-std::vector<Way> cheapest_ways(const std::vector<Link>& links, uint32_t boundary, double heat);
+std::vector<Way> cheapest_ways(const std::vector<Link>& links, uint32_t boundary);
+
+/// By detector: the least cost of a chain through it, or infinity. Each link's `observables` must be 0 or 1.
+/// Where no way leads to the boundary, all get that of the chains through their root.
+std::vector<double> cheapest_chains_through(const std::vector<Link>& links, uint32_t boundary);
 
 struct Chain {
   uint32_t length;
@@ -38,7 +44,7 @@ struct Chain {
 };
 
 /// Sorted.
-std::vector<Chain> chains_of(const std::vector<Link>& links, const std::vector<Way>& ways, double heat);
+std::vector<Chain> chains_of(const std::vector<Link>& links, const std::vector<Way>& ways);
 
 FaultProcess faults_that_touch(const FaultSpace& space, const std::vector<bool>& detectors);
 

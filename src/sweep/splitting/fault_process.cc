@@ -71,6 +71,12 @@ bool FaultProcess::has(Fault fault) const {
   return std::ranges::binary_search(tables_[table_of_[fault.round]].mechanisms, fault.mechanism);
 }
 
+bool FaultProcess::operator==(const FaultProcess& other) const {
+  return std::ranges::equal(table_of_, other.table_of_, [&](uint32_t own, uint32_t theirs) {
+    return tables_[own].mechanisms == other.tables_[theirs].mechanisms;
+  });
+}
+
 Fault FaultProcess::draw(Dice& dice) const {
   const uint64_t word = dice.word();  // Its lowest bits have no say in the round.
   const uint32_t round = round_.draw(word);

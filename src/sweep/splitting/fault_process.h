@@ -30,6 +30,8 @@ class FaultProcess {
   /// Of a mechanism that can happen. Infinite if none can.
   double least_rate() const { return std::ranges::min(tables_ | std::views::transform(&Table::least_rate)); }
   bool has(Fault fault) const;
+  /// Whether they have the same mechanisms. Both must be of one space.
+  bool operator==(const FaultProcess& other) const;
   /// A fault, in proportion to the rates. The mean must be above 0.
   Fault draw(Dice& dice) const;
   /// Appends so many.

@@ -3,8 +3,7 @@
 // Weak spots of the decoder, where weak_spots.h has those of the noise: a few ordinary faults may defeat it
 // with less than half a chain. See journal/few-faults.md.
 
-#include "sweep/splitting/fault_process.h"
-#include "sweep/splitting/fault_sizes.h"
+#include "sweep/splitting/shot_graph.h"
 
 namespace seamgrid::splitting {
 
@@ -13,7 +12,7 @@ FaultProcess failing_pairs(const FaultSpace& space, const FaultSizes& sizes, Jud
 
 /// Seeks failing sets of up to `most_faults`, with at least this chance, among the edges of chains that the
 /// decoder trusts most for their noise. For each size that it finds: the mechanisms that touch those sets.
-std::vector<FaultProcess> overtrusted_spots(const FaultSpace& space, const FaultSizes& sizes, Judge& judge,
-                                            size_t most_faults, double least_chance);
+std::vector<FaultProcess> overtrusted_spots(const ShotGraph& graph, Judge& judge, size_t most_faults,
+                                            double least_chance);
 
 }  // namespace seamgrid::splitting

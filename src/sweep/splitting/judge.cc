@@ -12,6 +12,11 @@ namespace {
 
 [[noreturn]] void throw_uncorrected() { throw Error("a shot got no correction that cancels its syndrome"); }
 
+bool differ(std::span<const uint64_t> one, std::span<const uint64_t> other, Watched watched) {
+  if (!watched) return !std::ranges::equal(one, other);
+  return ((one[*watched / 64] ^ other[*watched / 64]) >> *watched % 64 & 1) != 0;
+}
+
 }  // namespace
 
 Judge::Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std::function<bool()> gives_up)
@@ -26,11 +31,11 @@ Judge::Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std:
     flips_.push_back({space.of_round(round).flips.data(), space.first_detector[round]});
 }
 
-std::span<const uint8_t> Judge::failures(std::span<const Faults> shots) {
+std::span<const uint8_t> Judge::failures(std::span<const Faults> shots, Watched watched) {
   failures_.clear();
   for (size_t first = 0; first < shots.size(); first += together_) {
     if (gives_up_()) throw GivenUp();
-    judge_together(shots.subspan(first, std::min(together_, shots.size() - first)));
+    judge_together(shots.subspan(first, std::min(together_, shots.size() - first)), watched);
   }
   decoded_ += shots.size();
   return failures_;
@@ -46,7 +51,7 @@ int64_t Judge::correction_edges(const Faults& faults) {
   return std::ssize(corrections.items);
 }
 
-void Judge::judge_together(std::span<const Faults> shots) {
+void Judge::judge_together(std::span<const Faults> shots, Watched watched) {
   const Round length = space_.rounds();
   const auto part = [&](std::span<uint64_t> all, size_t shot) { return all.subspan(shot * words_, words_); };
   defects_.clear();
@@ -58,7 +63,7 @@ void Judge::judge_together(std::span<const Faults> shots) {
     if (!all_predicted &&
         !decoder_.predict(length, RoundsView(defects_).slice(i * length, length), part(predicted_, i)))
       throw_uncorrected();
-    failures_.push_back(!std::ranges::equal(part(predicted_, i), part(flipped_, i)));
+    failures_.push_back(differ(part(predicted_, i), part(flipped_, i), watched));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/lanes/instruction_set.h"
 #include "decode/shot_decoder.h"
@@ -11,15 +12,18 @@ namespace seamgrid::splitting {
 /// Thrown out of whatever was under way, once its caller no longer wants it.
 struct GivenUp {};
 
+/// The one observable whose wrong prediction counts as a failure. With none, that of any does.
+using Watched = std::optional<uint32_t>;
+
 /// Tells which shots a rule gets wrong. For one thread.
 class Judge {
  public:
   /// `space` and `tables` must outlive it. `gives_up` is asked every few thousand defects.
   Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std::function<bool()> gives_up);
 
-  /// By shot: 1 if any observable is predicted wrongly. It lasts until the next call. Throws `GivenUp`, or
+  /// By shot: 1 if it fails. It lasts until the next call. Throws `GivenUp`, or
   /// `Error` if no correction cancels some shot's syndrome.
-  std::span<const uint8_t> failures(std::span<const Faults> shots);
+  std::span<const uint8_t> failures(std::span<const Faults> shots, Watched watched = {});
   /// How many edges correct this shot. It leaves the result of `failures` alone.
   int64_t correction_edges(const Faults& faults);
 
@@ -32,7 +36,7 @@ class Judge {
     uint32_t first_detector;
   };
 
-  void judge_together(std::span<const Faults> shots);
+  void judge_together(std::span<const Faults> shots, Watched watched);
   /// Appends the shot's rounds to `defects_`.
   void add_shot(const Faults& faults, std::span<uint64_t> observables);
   void flip(uint32_t round, const Mechanisms::Mechanism& mechanism, std::span<uint64_t> observables);

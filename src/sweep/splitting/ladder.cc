@@ -13,37 +13,42 @@ void stir_after(double step, size_t times, Population& population) {
   for (size_t i = 0; i < times; ++i) population.stir(-std::expm1(-Policy::kRedrawnPerStep * step));
 }
 
-/// Where warming ended.
+/// The least heat at which enough shots fail, or else the one at which most did.
 struct Top {
   double heat = 1;
-  std::optional<Population> scouts;  ///< Nothing if too few fail, and more heat would change nothing.
+  std::optional<Population> scouts;  ///< Nothing if none failed, even with every mechanism as good as random.
+
+  bool has_enough() const { return scouts && scouts->chance() >= Policy::kLeastHotChance; }
 };
 
 Top warm(const Mixture& mixture, Judge& judge, Dice& dice) {
+  Top top;
   for (double heat = 1;;) {
     Population scouts(mixture, judge, dice, heat, Policy::kScoutingTries, Policy::kScouts);
-    if (scouts.chance() >= Policy::kLeastHotChance) return {heat, std::move(scouts)};
-    // The more faults a shot has, the more steeply its chance of failing can rise.
-    const double next = heat * (1 + std::clamp(2 / std::sqrt(mixture.mean_at(heat)), 0.04, 1.0));
-    const auto is_saturated = [&](const Mixture::Heated& each) {
-      const double places = std::min<double>(each.process->mechanisms(), judge.detectors() + 1);
-      return each.mean_at(next) == each.mean_at(heat) ||
-             each.mean_at(next) > Policy::kMostFaultsPerPlace * places;
-    };
-    if (std::ranges::all_of(mixture.heated, is_saturated)) return {heat};
-    heat = next;
+    if (scouts.chance() > (top.scouts ? top.scouts->chance() : 0)) {
+      top.heat = heat;
+      top.scouts.emplace(std::move(scouts));
+    }
+    const double rising = mixture.rising_mean_at(heat);
+    if (top.has_enough() || rising == 0) return top;
+    // The more faults a shot gains, the more steeply its chance of failing can rise.
+    heat *= 1 + std::clamp(2 / std::sqrt(rising), 0.04, 1.0);
   }
 }
 
-/// Makes the processes reach together the heats that each would need alone, so that none hides another.
+/// Makes the families reach together the heats that each would need alone, so that none hides another.
 void balance(Mixture& mixture, Judge& judge, Dice& dice) {
   std::vector<double> tops;
-  for (Mixture::Heated& alone : mixture.heated) {
-    for (Mixture::Heated& each : mixture.heated) each.exponent = &each == &alone;
-    tops.push_back(std::log(warm(mixture, judge, dice).heat));
+  for (uint32_t alone = 0; alone < mixture.families; ++alone) {
+    double saturation = 1;
+    for (Mixture::Heated& each : mixture.heated) {
+      each.exponent = each.family == alone;
+      if (each.family == alone) saturation = std::max(saturation, std::pow(each.most_factor, 1 / each.pace));
+    }
+    tops.push_back(std::log(heat_needed(mixture, judge, dice).value_or(saturation)));
   }
-  for (size_t i = 0; i < tops.size(); ++i)
-    mixture.heated[i].exponent = tops[i] == 0 ? 0 : tops[i] / std::ranges::max(tops);
+  for (Mixture::Heated& each : mixture.heated)
+    each.exponent = tops[each.family] == 0 ? 0 : tops[each.family] / std::ranges::max(tops);
 }
 
 /// In a run of size 1, at an effort of 1.
@@ -58,8 +63,8 @@ double most_shots(const Ladder& ladder) {
 /// The least chance that a hot try has some given set of so many faults, of which the first are pinned.
 double least_chance_of_set(const Ladder& ladder, size_t faults) {
   double each = 1;
-  for (const auto& [process, exponent] : ladder.mixture.heated)
-    each = std::min(each, std::pow(ladder.heats[0], exponent) * process->least_rate());
+  for (const Mixture::Heated& band : ladder.mixture.heated)
+    each = std::min(each, band.factor_at(ladder.heats[0]) * band.process->least_rate());
   double chance = std::pow(each, faults - ladder.mixture.pinned.size());
   for (const Mixture::Process& pinned : ladder.mixture.pinned)
     chance *= pinned->least_rate() / pinned->mean();
@@ -70,11 +75,11 @@ double least_chance_of_set(const Ladder& ladder, size_t faults) {
 
 std::optional<double> heat_needed(const Mixture& mixture, Judge& judge, Dice& dice) {
   const Top top = warm(mixture, judge, dice);
-  return top.scouts ? std::optional(top.heat) : std::nullopt;
+  return top.has_enough() ? std::optional(top.heat) : std::nullopt;
 }
 
 Ladder Ladder::find(Mixture mixture, Judge& judge, Dice& dice) {
-  if (mixture.heated.size() > 1) balance(mixture, judge, dice);
+  if (mixture.families > 1) balance(mixture, judge, dice);
   Ladder ladder{.mixture = mixture, .hot_chance = 0};
   Top top = warm(mixture, judge, dice);
   if (!top.scouts) return ladder;
@@ -97,15 +102,17 @@ Ladder Ladder::find(Mixture mixture, Judge& judge, Dice& dice) {
 
 void Ladder::allow_for_fewer_faults(double share, size_t known) {
   if (fewest_faults <= std::max(known + 1, mixture.pinned.size())) return;
+  double factor = 1;
+  for (const Mixture::Heated& band : mixture.heated) factor = std::max(factor, band.factor_at(heats[0]));
   const double shots =
-      std::min(Policy::kShotsPerHeat * heats[0] * share,
+      std::min(Policy::kShotsPerHeat * factor * share,
                Policy::kDrawsOfEachSet * hot_chance / least_chance_of_set(*this, fewest_faults - 1));
   if (shots <= effort * usual_shots(*this)) return;
   if (shots > most_shots(*this)) {
     throw Error(
         "its noise is {:.0f} times too low for failures to be counted, so splitting could miss a few sets of "
         "under {} faults that cause most of them: raise the noise",
-        heats[0], fewest_faults);
+        factor, fewest_faults);
   }
   effort = shots / usual_shots(*this);
 }
@@ -114,7 +121,7 @@ Population Ladder::descend(double size, Judge& judge, Dice& dice) const {
   const double wanted = std::ceil(size * effort * usual_shots(*this));
   const double shots = std::min(wanted, most_shots(*this));
   const auto stirs = static_cast<size_t>((Policy::kStirs + 2) * wanted / shots) - 2;
-  const double tries = std::ceil(wanted / std::max(hot_chance, Policy::kLeastHotChance));
+  const double tries = std::ceil(wanted / (hot_chance > 0 ? hot_chance : Policy::kLeastHotChance));
   Population population(mixture, judge, dice, heats[0], tries, shots);
   for (size_t i = 1; i < heats.size(); ++i) {
     if (i > 1) stir_after(std::log(heats[i - 2] / heats[i - 1]), stirs, population);

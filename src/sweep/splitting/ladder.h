@@ -8,7 +8,7 @@ namespace seamgrid::splitting {
 
 /// The heats by which a mixture comes down from one at which failures can be counted.
 struct Ladder {
-  /// By a small run of its own, which also sets the mixture's exponents. If no heat makes enough shots fail,
+  /// By a small run of its own, which also sets the mixture's exponents. If no heat makes any shot fail,
   /// it has only heat 1, and so counts.
   static Ladder find(Mixture mixture, Judge& judge, Dice& dice);
 

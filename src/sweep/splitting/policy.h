@@ -22,12 +22,17 @@ struct Policy {
   static constexpr double kMinorShare = 0.01;
   static constexpr double kLeastEffort = 0.125;
 
+  /// In a shot. Its graph is unrolled, at about 1.5 KB for each.
+  static constexpr uint64_t kMostDetectors = 1'000'000;
+
   // Finding a ladder.
   static constexpr uint64_t kScoutingTries = 1000;
   static constexpr size_t kScouts = 32;
   static constexpr double kLeastHotChance = 0.008;
-  /// For each detector, or each mechanism if they are fewer. More heat than that changes nothing.
-  static constexpr double kMostFaultsPerPlace = 4;
+  /// Heat raises no mechanism above this. It is then as good as random.
+  static constexpr double kMostRate = 2;
+  /// Heralds count as erasures if this share of them come with an error.
+  static constexpr double kLeastErasedShare = 0.2;
   static constexpr double kFirstStep = 0.03;  ///< In the logarithm of the heat.
   static constexpr double kSurvivors = 0.5;   ///< Of each step.
   /// Each about halves the rate, so this keeps it within a double's range.
@@ -66,9 +71,11 @@ struct Policy {
   // An estimate is given only from so many runs, and with so small a standard error.
   static constexpr uint64_t kLeastRuns = 24;
   static constexpr double kMostRelativeError = 0.25;
+  /// Runs that lack their rare high ones are both low and alike. So an interval's upper end allows for one
+  /// more, which exceeds their mean by this multiple of it.
+  static constexpr double kUnseenExcess = 6;
 };
 
-static_assert(Policy::kMostStrata / Policy::kMostPinned < 255, "`Fault::source` numbers the heated classes");
 static_assert(Policy::kScoutingTries * Policy::kLeastHotChance >= 5, "luck would pick the heat");
 
 }  // namespace seamgrid::splitting

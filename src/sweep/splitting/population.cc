@@ -23,6 +23,7 @@ Population::Population(const Mixture& mixture, Judge& judge, Dice& dice, double 
     : mixture_(mixture), judge_(judge), dice_(dice), heat_(heat), shots_(size) {
   const auto counts =
       by_process(mixture, [&](const Heated& each) { return PoissonTable(each.mean_at(heat)); });
+  size_t failed = 0;
   for (uint64_t done = 0; done < tries; done += size) {
     const std::span drawn = std::span(shots_).first(std::min(size, tries - done));
     for (Faults& faults : drawn) {
@@ -30,12 +31,14 @@ Population::Population(const Mixture& mixture, Judge& judge, Dice& dice, double 
       for (const Mixture::Process& pinned : mixture.pinned) faults.push_back(pinned->draw(dice));
       add_faults(counts, faults);
     }
-    const std::span fails = judge.failures(drawn);
+    const std::span fails = judge.failures(drawn, mixture_.watched);
     for (size_t i = 0; i < drawn.size(); ++i) {
-      if (fails[i]) trials_.push_back(drawn[i]);
+      if (fails[i] && ++failed <= size) trials_.push_back(drawn[i]);
     }
   }
-  weights_.assign(trials_.size(), 1 / static_cast<double>(tries));
+  if (failed != 0)
+    weights_.assign(trials_.size(),
+                    static_cast<double>(failed) / static_cast<double>(tries * trials_.size()));
   resample();
 }
 
@@ -63,13 +66,14 @@ double Population::cool_to(double heat) {
 double Population::reweigh_to(double heat) {
   const double if_empty =
       std::exp(mixture_.mean_at(heat_) - mixture_.mean_at(heat)) / static_cast<double>(shots_.size());
+  const auto kept =
+      by_process(mixture_, [&](const Heated& each) { return each.factor_at(heat) / each.factor_at(heat_); });
   double sum = 0;
   weights_.clear();
   for (const Faults& shot : shots_) {
-    double power = 0;
-    for (const Fault fault : std::span(shot).subspan(mixture_.pinned.size()))
-      power += mixture_.heated[fault.source].exponent;
-    sum += weights_.emplace_back(if_empty * std::pow(heat / heat_, power));
+    double weight = if_empty;
+    for (const Fault fault : std::span(shot).subspan(mixture_.pinned.size())) weight *= kept[fault.source];
+    sum += weights_.emplace_back(weight);
   }
   heat_ = heat;
   trials_.resize(shots_.size());
@@ -86,12 +90,12 @@ double Population::thin_to(double heat) {
   const auto more = by_process(
       mixture_, [&](const Heated& each) { return PoissonTable(each.mean_at(heat_) - each.mean_at(heat)); });
   const auto lost = by_process(mixture_, [&](const Heated& each) {
-    return chance_threshold(1 - std::pow(heat / heat_, each.exponent));
+    return chance_threshold(1 - each.factor_at(heat) / each.factor_at(heat_));
   });
   for (Faults& shot : shots_) remove_faults(lost, shot);
   heat_ = heat;
   std::vector<size_t> open;
-  for (size_t i = 0; const uint8_t fails : judge_.failures(shots_)) {
+  for (size_t i = 0; const uint8_t fails : judge_.failures(shots_, mixture_.watched)) {
     if (fails) open.push_back(i);
     ++i;
   }
@@ -104,7 +108,7 @@ double Population::thin_to(double heat) {
       add_faults(more, trials_[k] = shots_[open[k]]);
       weights_[open[k]] += each;
     }
-    const std::span fails = judge_.failures(std::span(trials_).first(open.size()));
+    const std::span fails = judge_.failures(std::span(trials_).first(open.size()), mixture_.watched);
     size_t left = 0;
     for (size_t k = 0; k < fails.size(); ++k) {
       if (!fails[k]) open[left++] = open[k];
@@ -128,7 +132,7 @@ void Population::stir(double share) {
     }
     add_faults(fresh, trials_[i]);
   }
-  const std::span fails = judge_.failures(std::span(trials_).first(shots_.size()));
+  const std::span fails = judge_.failures(std::span(trials_).first(shots_.size()), mixture_.watched);
   for (size_t i = 0; i < shots_.size(); ++i) {
     if (fails[i]) std::swap(shots_[i], trials_[i]);
   }

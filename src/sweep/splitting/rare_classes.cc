@@ -45,8 +45,11 @@ RareClasses::RareClasses(const FaultSpace& space, const FaultSizes& sizes, const
       return (found == numbers.end() ? 0 : found->second) == number;
     }));
   };
-  common = class_of(0);
-  for (size_t number = 1; number <= classes; ++number) rare.push_back(class_of(number));
+  common = Mixture::bands_of(space, *class_of(0));
+  for (size_t number = 1; number <= classes; ++number) {
+    const Mixture::Process own = class_of(number);
+    rare.push_back({own, Mixture::bands_of(space, *own)});
+  }
 }
 
 }  // namespace seamgrid::splitting

@@ -9,8 +9,14 @@ namespace seamgrid::splitting {
 struct RareClasses {
   RareClasses(const FaultSpace& space, const FaultSizes& sizes, const FaultProcess& process);
 
-  Mixture::Process common;
-  std::vector<Mixture::Process> rare;  ///< The mechanisms of each have one size, and similar rates above 0.
+  /// Its mechanisms have one size, and similar rates above 0.
+  struct Rare {
+    Mixture::Process process;
+    std::vector<Mixture::Heated> bands;
+  };
+
+  std::vector<Mixture::Heated> common;
+  std::vector<Rare> rare;
 };
 
 }  // namespace seamgrid::splitting

@@ -23,7 +23,7 @@ double variance_of_logarithms(const std::vector<double>& values) {
 }  // namespace
 
 void SplitTally::add(const SplitOutcome& outcome) {
-  ++finished;
+  method = finished++ == 0 ? outcome.method : std::min(method, outcome.method);
   decoded += outcome.decoded;
   seconds += run_seconds = outcome.seconds;
   if (is_sized) {

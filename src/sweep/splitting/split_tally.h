@@ -7,6 +7,9 @@
 
 namespace seamgrid {
 
+/// Of the way in which runs are made. Those of method 1 can miss most failures of uneven noise.
+constexpr uint32_t kSplitMethod = 2;
+
 /// Asks for one run of splitting.
 struct SplitOrder {
   uint64_t number = 0;
@@ -18,7 +21,8 @@ struct SplitOutcome {
   double per_shot = 0;
   uint64_t decoded = 0;  ///< Shots. They are hot, and say nothing of the rate.
   double seconds = 0;    ///< Of CPU time.
-  SG_FIELDS(per_shot, decoded, seconds)
+  uint32_t method = 1;
+  SG_FIELDS(per_shot, decoded, seconds, method)
 };
 
 /// A point's runs of splitting so far. The first are trials, which only choose the size of the others.
@@ -33,7 +37,8 @@ struct SplitTally {
   uint64_t decoded = 0;
   double seconds = 0;
   double run_seconds = 0;  ///< What the next run should take, or 0 if there is no telling.
-  SG_FIELDS(finished, size, is_sized, trials, runs, sum, norm, decoded, seconds, run_seconds)
+  uint32_t method = 1;     ///< The earliest of its runs'.
+  SG_FIELDS(finished, size, is_sized, trials, runs, sum, norm, decoded, seconds, run_seconds, method)
 
   /// Of the run whose number is `finished`.
   void add(const SplitOutcome& outcome);

@@ -39,39 +39,43 @@ size_t most_scarce_faults(double heat, double cold_chance) {
 
 Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
                      const std::function<bool()>& gives_up)
-    : space(*source.device, source.shot_length) {
+    : space(*source.device, source.shot_length, source.rule) {
   Judge judge(space, tables, source.rule, gives_up);
   Dice dice(NoiseKey("ladders"), 0);
-  const auto all = std::make_shared<const FaultProcess>(space);
-  const Mixture whole{.heated = {{all}}};
+  const FaultProcess all(space);
+  const Mixture whole{.heated = Mixture::bands_of(space, all)};
   const std::optional<double> heat = heat_needed(whole, judge, dice);
   if (heat == 1) {
-    parts.push_back({*all, {{Ladder::find(whole, judge, dice)}}});
+    parts.push_back({{all}, {{Ladder::find(whole, judge, dice)}}});
     return;
   }
   const FaultSizes sizes = fault_sizes(space, judge);
-  const auto add_part = [&](size_t place, const FaultProcess& process, size_t known) {
-    Part part{process, find_strata(RareClasses(space, sizes, process), chance, judge, dice), known};
+  const ShotGraph graph(space, sizes);
+  const auto add_part = [&](size_t place, const Spot& spot, size_t known) {
+    const RareClasses classes(space, sizes, spot.process);
+    Part part{spot, find_strata(classes, spot.watched, chance, judge, dice), known};
     chance += scouted_chance(part.strata);
     parts.insert(parts.begin() + static_cast<ptrdiff_t>(place), std::move(part));
   };
-  const auto is_spot = [&](const FaultProcess& some) {
-    return some.mechanisms() != 0 && some.mechanisms() != all->mechanisms();
+  const auto add_spot = [&](size_t place, const Spot& spot, size_t known) {
+    const bool is_all = spot.process.mechanisms() == all.mechanisms() &&
+                        (!spot.watched || space.device.model.observable_count() == 1);
+    if (spot.process.mean() > 0 && !is_all) add_part(place, spot, known);
   };
   size_t known = 1;  // Fatal faults have a size of their own.
-  if (is_worth_decoding_all_pairs(*all, heat.value_or(1))) {
-    if (const FaultProcess pairs = failing_pairs(space, sizes, judge); is_spot(pairs))
-      add_part(0, pairs, known);
+  if (is_worth_decoding_all_pairs(all, heat.value_or(1))) {
+    add_spot(0, {failing_pairs(space, sizes, judge)}, known);
     known = 2;
   }
-  for (const FaultProcess& spot : weak_spots(space, sizes, heat.value_or(1))) {
-    if (is_spot(spot)) add_part(parts.size(), spot, known);
-  }
-  add_part(parts.size(), *all, known);
+  // The large ones are scouted first, since their failures tell which strata of the others can't matter.
+  const size_t after_pairs = parts.size();
+  for (std::vector<Spot> spots = weak_spots(graph, judge, dice); !spots.empty(); spots.pop_back())
+    add_spot(after_pairs, spots.back(), known);
+  add_part(parts.size(), {all}, known);
   if (const size_t most = heat ? most_scarce_faults(*heat, chance) : 0; most > known) {
-    for (const FaultProcess& spot : overtrusted_spots(space, sizes, judge, most, Policy::kLeftOut * chance)) {
-      if (is_spot(spot)) add_part(parts.size() - 1, spot, known);
-    }
+    const size_t later = parts.size() - after_pairs;
+    for (const FaultProcess& spot : overtrusted_spots(graph, judge, most, Policy::kLeftOut * chance))
+      add_spot(parts.size() - later, {spot}, known);
   }
   bool can_fail = false;
   for (Part& part : parts) {
@@ -101,16 +105,16 @@ double Splitter::Plan::chance_of(size_t part, const Stratum& stratum, uint32_t s
   std::vector<double> weights;
   weights.reserve(shots.size());
   for (const Faults& shot : shots) weights.push_back(stratum.weight_of(shot));
-  const auto keep_those_that = [&](bool fail, std::span<const Faults> judged) {
-    for (size_t i = 0; const bool fails : judge.failures(judged)) weights[i++] *= fails == fail;
+  const auto keep_those_that = [&](bool fail, std::span<const Faults> judged, Watched watched) {
+    for (size_t i = 0; const bool fails : judge.failures(judged, watched)) weights[i++] *= fails == fail;
   };
-  complete(shots, parts[part].process, parts.back().process, dice);
-  keep_those_that(/*fail=*/true, shots);
+  complete(shots, parts[part].spot.process, parts.back().spot.process, dice);
+  keep_those_that(/*fail=*/true, shots, {});
   for (const Part& earlier : std::span(parts).first(part)) {
     std::vector<Faults> pieces = shots;
     for (Faults& piece : pieces)
-      std::erase_if(piece, [&](Fault fault) { return !earlier.process.has(fault); });
-    keep_those_that(/*fail=*/false, pieces);
+      std::erase_if(piece, [&](Fault fault) { return !earlier.spot.process.has(fault); });
+    keep_those_that(/*fail=*/false, pieces, earlier.spot.watched);
   }
   return cold.chance() * std::accumulate(weights.begin(), weights.end(), 0.0) /
          static_cast<double>(shots.size());
@@ -133,7 +137,7 @@ std::optional<SplitOutcome> Splitter::run(SplitOrder order, const std::function<
   const Plan& planned = plan(gives_up);
   Judge judge(planned.space, tables_, source_.rule, gives_up);
   Dice dice(source_.key, order.number);
-  SplitOutcome outcome;
+  SplitOutcome outcome{.method = kSplitMethod};
   for (size_t part = 0; part < planned.parts.size(); ++part) {
     for (const Stratum& stratum : planned.parts[part].strata)
       outcome.per_shot += planned.chance_of(part, stratum, order.size, judge, dice);

@@ -5,6 +5,7 @@
 #include "sweep/ranges/range_decoder.h"
 #include "sweep/splitting/split_tally.h"
 #include "sweep/splitting/strata.h"
+#include "sweep/splitting/weak_spots.h"
 
 namespace seamgrid {
 
@@ -23,7 +24,7 @@ class Splitter {
  private:
   /// Some of the faults, and the shots that those alone make fail.
   struct Part {
-    splitting::FaultProcess process;
+    splitting::Spot spot;
     std::vector<splitting::Stratum> strata;
     size_t known = 1;  ///< It needn't meet failures of up to so many faults by chance.
   };

@@ -78,7 +78,7 @@ TEST(Splitting, GivesTheExactSumOfARepetitionCodeUnderEveryRule) {
   for (const Rule rule : kRules) {
     const double truth = exact_rate(7, 7e-5, rule);
     ASSERT_LT(truth, 1e-14);
-    expect_near(split({"", source_of(repetition_code(7, 7e-5), rule), 0.1}).tallies[0], truth);
+    expect_near(split({"", source_of(repetition_code(7, 7e-5), rule), 0.05}).tallies[0], truth);
   }
 }
 
@@ -118,13 +118,13 @@ TEST(Splitting, HarmlessFaultsThatSaturateDontEndTheWarmingOfOthers) {
   for (const double chance : {1e-4, 1.1e-4, 1.2e-4, 1.4e-4, 1.6e-4, 1.8e-4}) {
     const ShotSource source = source_of(repetition_code(9, chance) + "error(0.01) D8\n");
     const KernelModel tables(source.device->model);
-    const FaultSpace space(*source.device, source.shot_length);
-    Mixture mixture;
+    const FaultSpace space(*source.device, source.shot_length, source.rule);
+    Mixture mixture{.families = 0};
     for (const bool is_harmless : {false, true}) {
-      mixture.heated.push_back({std::make_shared<const FaultProcess>(
-          FaultProcess(space).only(space, [&](uint32_t table, uint32_t i) {
+      mixture.add_family(
+          Mixture::bands_of(space, FaultProcess(space).only(space, [&](uint32_t table, uint32_t i) {
             return (space.tables[table].rates[i] > 1e-3) == is_harmless;
-          }))});
+          })));
     }
     Judge judge(space, tables, source.rule, [] { return false; });
     Dice dice(source.key, 0);
@@ -143,10 +143,10 @@ TEST(Splitting, MostRunsMeetAWayWithOneFaultFewerThatMakesHalfTheRate) {
   for (int copy = 0; copy < 30; ++copy) dem += repetition_code(5, 1e-4, 2 + 4 * copy);
   const ShotSource source = source_of(dem);
   const KernelModel tables(source.device->model);
-  const FaultSpace space(*source.device, source.shot_length);
+  const FaultSpace space(*source.device, source.shot_length, source.rule);
   Judge judge(space, tables, source.rule, [] { return false; });
   Dice dice(source.key, 0);
-  Ladder ladder = Ladder::find({.heated = {{std::make_shared<const FaultProcess>(space)}}}, judge, dice);
+  Ladder ladder = Ladder::find({.heated = Mixture::bands_of(space, FaultProcess(space))}, judge, dice);
   ASSERT_EQ(ladder.fewest_faults, 3);
   ladder.allow_for_fewer_faults(1, 1);
   int met = 0;
@@ -183,12 +183,35 @@ TEST(Splitting, RunsThatAgreeExactlyStillGiveAnInterval) {
   EXPECT_LT(split_rate(tally, 1, 1).per_shot.low, 0.995e-9);
 }
 
+TEST(Splitting, FewIntervalsOfSkewedRunsLieBelowTheirMean) {
+  splitting::Dice dice(NoiseKey("test"), 0);
+  for (const double error : {0.2, 0.1}) {
+    int below = 0;
+    int above = 0;
+    for (int point = 0; point < 2000; ++point) {
+      SplitPrefix prefix({}, error);
+      while (!prefix.is_done()) {
+        const SplitOrder order = prefix.order(prefix.tally().finished).value();
+        double sum = 0;  // A sixth of the mean comes from one run in forty.
+        for (uint32_t i = 0; i < order.size; ++i)
+          sum += 0.4 + 1.2 * dice.fraction() + (dice.below(40) == 0 ? 8 : 0);
+        prefix.add(order, {1e-9 * sum / order.size});
+      }
+      const Estimate rate = split_rate(prefix.tally(), 1, 1).per_shot;
+      below += rate.high < 1.2e-9;
+      above += rate.low > 1.2e-9;
+    }
+    EXPECT_LE(below, 50) << error;
+    EXPECT_LE(above, 50) << error;
+  }
+}
+
 TEST(Splitting, EvenTwoShotsHaveNoBiasWhereFaultsOftenMendThem) {
   using namespace splitting;
   const ShotSource source = source_of(repetition_code(5, 0.1));
   const KernelModel tables(source.device->model);
-  const FaultSpace space(*source.device, source.shot_length);
-  const Mixture mixture{.heated = {{std::make_shared<const FaultProcess>(space)}}};
+  const FaultSpace space(*source.device, source.shot_length, source.rule);
+  const Mixture mixture{.heated = Mixture::bands_of(space, FaultProcess(space))};
   Judge judge(space, tables, source.rule, [] { return false; });
   Dice dice(source.key, 0);
   SplitTally tally{.is_sized = true};

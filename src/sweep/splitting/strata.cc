@@ -12,16 +12,16 @@ namespace {
 using Counts = std::vector<uint32_t>;
 
 /// `at_least` is the product of mean^count / count! over the classes.
-Stratum stratum_of(const RareClasses& classes, const Counts& counts, double at_least, Judge& judge,
-                   Dice& dice) {
-  Mixture mixture{.heated = {{classes.common}}};
+Stratum stratum_of(const RareClasses& classes, Watched watched, const Counts& counts, double at_least,
+                   Judge& judge, Dice& dice) {
+  Mixture mixture{.watched = watched, .heated = classes.common};
   double weight = at_least;
   for (size_t i = 0; i < counts.size(); ++i) {
-    mixture.pinned.insert(mixture.pinned.end(), counts[i], classes.rare[i]);
+    mixture.pinned.insert(mixture.pinned.end(), counts[i], classes.rare[i].process);
     if (counts[i] == Policy::kMostPinned) {
-      mixture.heated.push_back({classes.rare[i]});
+      mixture.add_family(classes.rare[i].bands);
     } else {
-      weight *= std::exp(-classes.rare[i]->mean());
+      weight *= std::exp(-classes.rare[i].process->mean());
     }
   }
   return {Ladder::find(std::move(mixture), judge, dice), weight};
@@ -32,17 +32,19 @@ Stratum stratum_of(const RareClasses& classes, const Counts& counts, double at_l
 // Any kMostPinned of a class's faults could have been the pinned ones, so the shot is drawn in that many
 // ways.
 double Stratum::weight_of(const Faults& shot) const {
-  Counts unpinned(ladder.mixture.heated.size());
+  Counts unpinned(ladder.mixture.families);
   double result = weight;
   for (const Fault fault : std::span(shot).subspan(ladder.mixture.pinned.size())) {
-    if (fault.source == 0) continue;
-    const double count = ++unpinned[fault.source];
+    const uint32_t family = ladder.mixture.heated[fault.source].family;
+    if (family == 0) continue;
+    const double count = ++unpinned[family];
     result *= count / (count + Policy::kMostPinned);
   }
   return result;
 }
 
-std::vector<Stratum> find_strata(const RareClasses& classes, double others, Judge& judge, Dice& dice) {
+std::vector<Stratum> find_strata(const RareClasses& classes, Watched watched, double others, Judge& judge,
+                                 Dice& dice) {
   std::vector<Stratum> strata;
   // By a bound on the chance of at least these counts. Every shot outside `strata` has at least those of one.
   std::multimap<double, Counts, std::greater<>> next = {{1, Counts(classes.rare.size())}};
@@ -57,11 +59,12 @@ std::vector<Stratum> find_strata(const RareClasses& classes, double others, Judg
     }
     const auto [at_least, counts] = *next.begin();
     next.erase(next.begin());
-    strata.push_back(stratum_of(classes, counts, at_least, judge, dice));
+    strata.push_back(stratum_of(classes, watched, counts, at_least, judge, dice));
     // Raising no count before the last that isn't 0 reaches each combination once.
     for (size_t i = counts.size(); i-- > 0;) {
       Counts more = counts;
-      if (++more[i] <= Policy::kMostPinned) next.emplace(at_least * classes.rare[i]->mean() / more[i], more);
+      if (++more[i] <= Policy::kMostPinned)
+        next.emplace(at_least * classes.rare[i].process->mean() / more[i], more);
       if (counts[i] != 0) break;
     }
     left_out = 0;

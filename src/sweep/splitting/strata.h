@@ -20,7 +20,8 @@ struct Stratum {
 
 /// They are disjoint, and the shots that they leave out, failing or not, are at most `Policy::kLeftOut` of
 /// the failures: theirs and `others`. Throws `Error` if that takes too many.
-std::vector<Stratum> find_strata(const RareClasses& classes, double others, Judge& judge, Dice& dice);
+std::vector<Stratum> find_strata(const RareClasses& classes, Watched watched, double others, Judge& judge,
+                                 Dice& dice);
 
 /// A rough chance of failing.
 double scouted_chance(std::span<const Stratum> strata);

@@ -2,15 +2,22 @@
 
 // Heat favours the ways of failing that take many faults. One that takes fewer may be all that matters when
 // cold, and yet too scarce to be met when hot. This finds the places of such ways, to be heated by
-// themselves.
+// themselves. See journal/splitting-parts.md.
 
-#include "sweep/splitting/fault_process.h"
-#include "sweep/splitting/fault_sizes.h"
+#include "sweep/splitting/shot_graph.h"
 
 namespace seamgrid::splitting {
 
-/// A chain flips an observable and no detector. For each length of chain, from the shortest to that of the
-/// likeliest at `heat`: the mechanisms that touch its likeliest chains, unless an earlier spot has those.
-std::vector<FaultProcess> weak_spots(const FaultSpace& space, const FaultSizes& sizes, double heat);
+struct Spot {
+  FaultProcess process;
+  Watched watched;
+};
+
+/// For each observable, and each component of the graph with chains that flip it:
+/// - its likeliest chains of each length;
+/// - regions that grow by how much their chains gain from heat;
+/// - and all of it, unless there is no other.
+/// A spot comes before those that contain it.
+std::vector<Spot> weak_spots(const ShotGraph& graph, Judge& judge, Dice& dice);
 
 }  // namespace seamgrid::splitting

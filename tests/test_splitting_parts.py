@@ -1,0 +1,163 @@
+"""Splitting meets every way of failing in uneven noise. The true rates are exact sums."""
+
+import itertools
+import json
+import shutil
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import stim
+
+import few_faults
+from harness import ROOT, seamgrid
+from random_patches import chain, circuit_of, exact_rate, random_patches
+from seamgrid import Decoder
+from sweeping import Sweep
+from test_splitting import QUIET, SPLIT, analyze, majority_fails
+
+
+def estimate(folder: Path, files: dict[str, str], **keys: object) -> Any:
+    """`files` has the texts for a workload's keys."""
+    for key, text in files.items():
+        (folder / f"own.{key}").write_text(text)
+    entry = {**{key: f"own.{key}" for key in files}, **SPLIT, "max_relative_error": 0.15, **keys}
+    (point,) = Sweep(folder, entry, seed=1).run(None, "--plots=false")["points"]
+    return point
+
+
+def assert_near(point: Any, truth: float) -> None:
+    assert point["per_shot"] / truth == pytest.approx(1, abs=4 * point["splitting"]["relative_error"])
+
+
+class Codes:
+    """An error model of repetition codes, which all flip one observable."""
+
+    def __init__(self) -> None:
+        self.lines: list[str] = []
+        self.detectors = map("D{}".format, itertools.count())
+        self.middles: list[str] = []
+        self.chances: list[list[float]] = []
+
+    def add(self, chances: list[float]) -> list[str]:
+        """Returns its links."""
+        ends = ["L0", *itertools.islice(self.detectors, len(chances) - 1), ""]
+        links = [" ".join(pair) for pair in itertools.pairwise(ends)]
+        self.lines += [f"error({chance}) {link}" for chance, link in zip(chances, links, strict=True)]
+        self.middles.append(ends[len(chances) // 2])
+        self.chances.append(chances)
+        return links
+
+    def rate_of_first(self, count: int) -> float:
+        """By decoding every pattern of errors of each."""
+        model = stim.DetectorErrorModel(str(self))
+        decoder, first, rate = Decoder(model), 0, 0.0
+        for chances in map(np.array, self.chances[:count]):
+            flips = np.array([*itertools.product([False, True], repeat=len(chances))])
+            events = np.zeros((len(flips), model.num_detectors), bool)
+            events[:, first : first + len(chances) - 1] = np.diff(flips)
+            wrong = flips[decoder.decode_batch(events)[:, 0] != flips[:, 0]]
+            rate += np.where(wrong, chances, 1 - chances).prod(axis=1).sum()
+            first += len(chances) - 1
+        return rate
+
+    def join(self) -> None:
+        """Makes them one graph, by errors too rare to matter."""
+        self.lines += [f"error(1e-14) {one} {other}" for one, other in itertools.pairwise(self.middles)]
+
+    def __str__(self) -> str:
+        return "\n".join(self.lines)
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_all_of_a_small_patch_counts_beside_a_noisy_one(is_joined: bool, tmp_path: Path) -> None:
+    """Most of its failures come from the many chains that are far less likely than its worst."""
+    codes = Codes()
+    for chance in [4e-3] + [1.4e-3] * 150:
+        codes.add([chance] * 7)
+    codes.add([0.13] * 61)
+    if is_joined:
+        codes.join()
+    assert_near(estimate(tmp_path, {"dem": str(codes)}), codes.rate_of_first(151) + majority_fails(61, 0.13))
+
+
+def test_many_harmless_faults_hide_no_failure(tmp_path: Path) -> None:
+    codes = Codes()
+    for chance in [3e-4] + [8e-5] * 80:
+        codes.add([chance] * 5)
+    harmless = itertools.pairwise(itertools.islice(codes.detectors, 40))
+    codes.lines += [f"error(0.3) {one} {other}" for one, other in harmless]
+    assert_near(estimate(tmp_path, {"dem": str(codes)}), codes.rate_of_first(81))
+
+
+def test_dead_qubits_end_no_warming(tmp_path: Path) -> None:
+    codes = Codes()
+    codes.add([0.002] * 6 + [0.5] * 2 + [0.002] * 7)
+    assert_near(estimate(tmp_path, {"dem": str(codes)}), majority_fails(13, 0.002))
+
+
+def test_erasures_of_a_small_patch_count_beside_a_noisy_one(tmp_path: Path) -> None:
+    circuit = circuit_of([chain([0] * 5, erasure=0.004), chain([0.03] * 31)])
+    assert_near(estimate(tmp_path, {"circuit": circuit}), 0.004**5 / 2)
+
+
+def test_erasures_hide_no_failure_by_other_errors(tmp_path: Path) -> None:
+    """Heated alike, they would leave most runs far too low, and the first trials would be done again."""
+    point = estimate(tmp_path, {"circuit": circuit_of([chain([0.003] * 15, erasure=0.05)])})
+    assert point["splitting"]["trial_runs"] == 12
+    assert point["splitting"]["relative_error"] < 0.1
+
+
+@pytest.mark.parametrize("guides", [1, 2])
+def test_faults_that_mislead_by_guidance_count(guides: int, tmp_path: Path) -> None:
+    """The decoder believes that ten links of thirteen mostly fail together with a guide."""
+
+    def run(name: str, noisy: float) -> Any:
+        noise, model = Codes(), Codes()
+        for codes, chances in ((noise, [1e-3] * 13), (model, [1e-5] * 3 + [1e-3] * 10)):
+            links = codes.add(chances)
+            codes.add([noisy if codes is noise else 0.003] * 13)
+            codes.join()
+            for first in range(guides):
+                guide = " ".join(itertools.islice(codes.detectors, 2))
+                codes.lines.append(f"error(0.001) {guide}")
+                if codes is model:
+                    codes.lines += [f"error(0.001) {link} ^ {guide}" for link in links[3 + first :: guides]]
+        (tmp_path / name).mkdir()
+        circuit = str(few_faults.circuit_of(stim.DetectorErrorModel(str(noise))))
+        return estimate(tmp_path / name, {"circuit": circuit, "decoder_dem": str(model)})
+
+    alone, beside = run("alone", 0), run("beside", 0.003)
+    assert alone["per_shot"] > 3 * majority_fails(13, 0.003)
+    assert beside["per_shot_high"] > alone["per_shot_low"]
+
+
+@pytest.mark.parametrize("seed", range(8, 20))
+def test_random_patches_get_their_exact_rate(seed: int, tmp_path: Path) -> None:
+    patches, rule = random_patches(seed)
+    assert_near(estimate(tmp_path, {"circuit": circuit_of(patches)}, rule=rule), exact_rate(patches, rule))
+
+
+def test_a_shot_whose_graph_would_fill_the_memory_is_refused(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**QUIET, **SPLIT, "rounds_per_shot": 100_000})
+    result = seamgrid("sweep", sweep.workload, "--check", check=False)
+    assert result.returncode == 1
+    assert "up to 1000000 detectors" in result.stderr
+
+
+def test_estimates_of_the_earlier_method_stay_apart(tmp_path: Path) -> None:
+    old, new = (Sweep(tmp_path / str(seed), {**QUIET, **SPLIT}, seed=seed) for seed in (1, 2))
+    shutil.copytree(ROOT / "tests" / "stored" / "sweep-v4-estimate", old.out)
+    (stored,) = old.report()["points"]
+    (own,) = new.run(None, "--plots=false")["points"]
+    assert {
+        point["decoder"]: point["per_shot"]["value"] for point in analyze(old.out, new.out)["points"]
+    } == {
+        stored["decoder"] + " (splitting of 0.3.0)": stored["per_shot"],
+        own["decoder"]: own["per_shot"],
+    }
+    points = {point["strong_id"]: point for point in old.run(None, "--plots=false")["points"]}
+    assert points[own["strong_id"]]["splitting"]["runs"] >= 24
+    kept = json.loads((old.out / "tallies.json").read_text())["points"][stored["strong_id"]]
+    assert (kept["superseded"], kept["split"]["runs"]) == (True, stored["splitting"]["runs"])
