@@ -110,8 +110,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
   JobPlan plan{
       .seed = workload.seed.value_or(fresh_seed()), .seconds = workload.seconds, .workload = workload.text};
-  plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
-                    .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  plan.record =
+      run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
+          .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
   for (const Device* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());

@@ -19,7 +19,6 @@
 #include "sweep/results/report.h"
 #include "sweep/results/status_line.h"
 #include "sweep/sweep_cluster.h"
-#include "sweep/unlogged.h"
 
 namespace seamgrid {
 namespace {
@@ -96,7 +95,14 @@ uint64_t fresh_seed() {
   return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
 }
 
-Json run_record(const Workload& workload, const RunOrigin& origin) {
+Json run_record(const Workload& workload, const RunOrigin& origin, const std::vector<PreparedEntry>& entries,
+                const EntriesByPath& paths) {
+  std::set<std::string> unlogged;
+  for (const PreparedEntry& each : paths.unlogged) unlogged.insert(each.point.strong_id);
+  Json listed = Json::array();
+  for (const PreparedEntry& each : entries)
+    listed.push_back(
+        {{"strong_id", each.point.strong_id}, {"unlogged", unlogged.contains(each.point.strong_id)}});
   return {{"name", workload.name},
           {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(origin.started))},
           {"seed", origin.seed},
@@ -107,7 +113,8 @@ Json run_record(const Workload& workload, const RunOrigin& origin) {
            {{"seamgrid", SEAMGRID_VERSION},
             {"rule", kRuleVersion},
             {"generator", kGeneratorVersion},
-            {"stim", origin.stim_version}}}};
+            {"stim", origin.stim_version}}},
+          {"entries", std::move(listed)}};
 }
 
 void plot_and_fit(const Path& out) {
@@ -180,8 +187,10 @@ bool run_sweep(const SweepOptions& options) {
       .stop_requests = options.stop_requests,
       .on_start =
           [&] {
-            Json record = run_record(workload, {std::time(nullptr), run.seed, options.changes.scale,
-                                                options.workload, cache.stim_version()});
+            Json record = run_record(
+                workload,
+                {std::time(nullptr), run.seed, options.changes.scale, options.workload, cache.stim_version()},
+                entries, paths);
             record["tag"] = run.tag;
             record["on_cluster"] = has_cluster;
             recorder.start();

@@ -2,8 +2,7 @@
 
 #include <functional>
 
-#include "sweep/plan.h"
-#include "sweep/results/status_line.h"
+#include "sweep/unlogged.h"
 
 namespace seamgrid {
 
@@ -42,7 +41,8 @@ struct RunOrigin {
   std::string stim_version;
 };
 /// For run.json.
-nlohmann::ordered_json run_record(const Workload& workload, const RunOrigin& origin);
+nlohmann::ordered_json run_record(const Workload& workload, const RunOrigin& origin,
+                                  const std::vector<PreparedEntry>& entries, const EntriesByPath& paths);
 /// Prints the fits. It only warns if it can't make them.
 void plot_and_fit(const Path& out);
 
