@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tempfile
 import warnings
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,10 +17,15 @@ from seamgrid._core import Error
 _OWN_SIGNAL_SECONDS = 0.5
 
 
-def run_program(*words: str | Path, print_progress: bool = False, **flags: object) -> str:
+def run_program(
+    *words: str | Path,
+    print_progress: bool = False,
+    on_interrupt: Callable[[], None] | None = None,
+    **flags: object,
+) -> str:
     """Returns its standard output. Its warnings and its failure become Python's. Flags of None are left out.
 
-    Ctrl-C is passed on, and is raised unless the program then ends well.
+    Ctrl-C is passed on, and raised. If the program then ends well, any `on_interrupt` is called instead.
     """
     command = [PROGRAM, *words, *(f"--{flag}={value}" for flag, value in flags.items() if value is not None)]
     said: list[str] = []
@@ -39,12 +45,17 @@ def run_program(*words: str | Path, print_progress: bool = False, **flags: objec
 
         try:
             status = follow()
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
             with suppress(subprocess.TimeoutExpired):
                 process.wait(_OWN_SIGNAL_SECONDS)
             process.send_signal(signal.SIGINT)
             if status := follow():
                 raise
+            if on_interrupt is None:
+                output.seek(0)  # It may name a job that now runs.
+                interrupt.add_note(f"seamgrid {words[0]} has done its work. {os.fsdecode(output.read(1000))}")
+                raise
+            on_interrupt()
         finally:
             process.terminate()
         output.seek(0)

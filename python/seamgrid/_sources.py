@@ -88,7 +88,7 @@ def read_source(path: Path) -> Source:
         ) from None
 
 
-def _labels(row: sinter.TaskStats) -> Iterator[tuple[str, int, int, int]]:
+def labels_of(row: sinter.TaskStats) -> Iterator[tuple[str, int, int, int]]:
     """Each one's run, its range, and its shots, which are more if sinter added a copy of the row."""
     for key, shots in row.custom_counts.items():
         if label := _LABEL.fullmatch(key):
@@ -101,12 +101,12 @@ def _lacks_labels(row: sinter.TaskStats) -> bool:
     is_sweeps = (
         row.decoder.startswith("seamgrid") and isinstance(metadata, dict) and metadata.keys() >= _SWEEPS_KEYS
     )
-    return is_sweeps and row.shots > sum(shots for *_, shots in _labels(row))
+    return is_sweeps and row.shots > sum(shots for *_, shots in labels_of(row))
 
 
 def _check_labels(key: str, sources: Sequence[Source]) -> None:
     labels = sorted(
-        (*label, each.path) for each in sources for row in each.rows[key] for label in _labels(row)
+        (*label, each.path) for each in sources for row in each.rows[key] for label in labels_of(row)
     )
     twice = [(path, path) for _, start, end, shots, path in labels if shots > end - start]
     twice += [(a[-1], b[-1]) for a, b in pairwise(labels) if a[0] == b[0] and b[1] < a[2]]
@@ -166,7 +166,7 @@ def check_independent(sources: Sequence[Source]) -> None:
                 "noise and can't be added up. Leave one out, or run it again with another seed"
             )
         for key in shared:
-            first, second = ([row for row in each.rows[key] if not any(_labels(row))] for each in (a, b))
+            first, second = ([row for row in each.rows[key] if not any(labels_of(row))] for each in (a, b))
             if _has_copy_of(first, second) or _has_copy_of(second, first):
                 raise ValueError(
                     f"{a.path} and {b.path} have the same row {key:.16}, so one is a copy; leave it out"

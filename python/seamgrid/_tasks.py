@@ -1,22 +1,22 @@
 """Turns sinter's tasks into a workload and its files."""
 
-import copy
 import hashlib
 import json
 import os
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import sinter
+import stim
 from numpy.typing import NDArray
 
 from seamgrid import _core
-from seamgrid._core import RULE_VERSION, RULES, Error
+from seamgrid._core import DEFAULT_RULE, RULE_VERSION, RULES, Error
 from seamgrid._exact_text import exact_text
 from seamgrid._program import run_program
 
@@ -25,12 +25,37 @@ Work = Iterable[sinter.Task] | str | os.PathLike[str]
 
 
 @dataclass(frozen=True)
+class Entry:
+    """A task under one rule. No two entries have one point."""
+
+    origin: str  # What the caller knows the task as.
+    experiment: "_Experiment"
+    decoder: str | None  # The task's own.
+    keys: dict[str, Any]  # Of its table in the workload.
+
+    @property
+    def metadata(self) -> Any:
+        return json.loads(self.experiment.metadata)
+
+    @property
+    def is_estimated(self) -> bool:
+        return str(self.keys.get("estimator")).lower() == "splitting"
+
+    @property
+    def is_run(self) -> bool:
+        """The workload leaves out a task that asks for no shots."""
+        return 0 not in (self.keys["max_shots"], self.keys["max_errors"])
+
+    @property
+    def table(self) -> str:
+        values = (f"{key} = {_toml(value)}\n" for key, value in self.keys.items() if value is not None)
+        return "[[streams]]\n" + "".join(values)
+
+
+@dataclass(frozen=True)
 class Workload:
     file: Path
-    # By the name of each task's circuit, in the tasks' order. Empty for a user's own workload.
-    metadata: dict[str, Any]
-    # By the same, for the tasks that name no decoder: the task with that file, and its entry as a workload.
-    open_tasks: dict[str, tuple[sinter.Task, str]] = field(default_factory=dict)
+    entries: list[Entry]  # In the tasks' order. Empty for a user's own workload.
     # By the name of each file that was written: what the caller knows it as.
     origins: dict[str, str] = field(default_factory=dict)
 
@@ -45,9 +70,9 @@ class Workload:
 
 
 def rule_of(decoder: str) -> str | None:
-    """Of a name such as "plain" or "seamgrid-plain-2"."""
-    named = re.fullmatch(rf"(?:seamgrid-)?({'|'.join(RULES)})(?:-{RULE_VERSION})?", decoder.lower())
-    return named[1] if named else None
+    """Of a name such as "plain" or "seamgrid-plain-2". A later version is that of a model's own method."""
+    named = re.fullmatch(rf"(?:seamgrid-)?({'|'.join(RULES)})(?:-([0-9]))?", decoder.lower())
+    return named[1] if named and int(named[2] or RULE_VERSION) in (RULE_VERSION, 4, 6) else None
 
 
 def _toml(value: object) -> str:
@@ -87,6 +112,24 @@ def _set_bits(mask: NDArray[np.uint8] | None) -> list[int]:
     )
 
 
+def _postselected(task: sinter.Task, text: bytes) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Its detectors and its observables. The spare bits of a mask's last byte mean nothing."""
+    detectors, observables = _set_bits(task.postselection_mask), _set_bits(task.postselected_observables_mask)
+    if not (detectors or observables):
+        return (), ()
+    try:
+        circuit = stim.Circuit(text.decode("utf-8-sig"))
+    except ValueError as error:
+        raise Error(f"{task.circuit_path}: {error}") from None
+
+    def without_spare(bits: list[int], count: int) -> tuple[int, ...]:
+        return tuple(bit for bit in bits if not count <= bit < count + -count % 8)
+
+    return without_spare(detectors, circuit.num_detectors), without_spare(
+        observables, circuit.num_observables
+    )
+
+
 @dataclass(frozen=True)
 class _Experiment:
     """All of a task but its decoder and its stop rules."""
@@ -103,21 +146,25 @@ class _Experiment:
         if not isinstance(task, sinter.Task):
             raise Error(f"got a {type(task).__name__}; expected sinter.Task(circuit=...)")
         is_file = task.circuit is None
+        circuit = task.circuit_path.read_bytes() if is_file else exact_text(task.circuit).encode()
         return _Experiment(
             task.circuit_path.name if is_file else "",
-            task.circuit_path.read_bytes() if is_file else exact_text(task.circuit).encode(),
+            circuit,
             None if task.detector_error_model is None else str(task.detector_error_model),
-            tuple(_set_bits(task.postselection_mask)),
-            tuple(_set_bits(task.postselected_observables_mask)),
+            *_postselected(task, circuit),
             json.dumps(task.json_metadata, sort_keys=True, default=_plain),
         )
 
     @property
     def own_name(self) -> str:
+        """Stored points go by it, and so by the names of this class and its fields."""
         return hashlib.sha256(repr(self).encode()).hexdigest()[:16] + ".stim"
 
 
-def _entry(task: sinter.Task, decoders: list[str], keys: dict[str, Any]) -> dict[str, Any]:
+def _rules_and_limits(
+    task: sinter.Task, experiment: _Experiment, decoders: list[str], keys: dict[str, Any]
+) -> Iterator[dict[str, Any]]:
+    """For each of the task's points."""
     entry = dict(keys)
     for key in ("max_shots", "max_errors"):
         limits = [
@@ -131,10 +178,11 @@ def _entry(task: sinter.Task, decoders: list[str], keys: dict[str, Any]) -> dict
                 f"the decoder {name!r} is none of Seamgrid's rules: {', '.join(RULES)}. Only `collect` takes "
                 "others, in `decoders` beside one of those"
             )
-    rules = [rule_of(name) for name in names]
-    if keys.get("estimator") == "splitting" or _set_bits(task.postselected_observables_mask):
-        return entry | {"rule": rules or None}
-    return entry | {"rule": rules[:1] or None, "compare_with": rules[1:] or None}
+    rules = [rule_of(name) for name in names] or [DEFAULT_RULE]
+    if keys.get("estimator") == "splitting" or experiment.observables:
+        yield from (entry | {"rule": rule} for rule in dict.fromkeys(rules))
+    else:
+        yield entry | {"rule": rules[0], "compare_with": rules[1:] or None}
 
 
 def _check_that_it_stops(entry: dict[str, Any], origin: str) -> None:
@@ -144,46 +192,59 @@ def _check_that_it_stops(entry: dict[str, Any], origin: str) -> None:
         raise Error(f"{origin} would never stop; give {', '.join(rules)} or seconds")
 
 
+def names_in(decoders: Iterable[str] | None) -> list[str]:
+    return [decoders] if isinstance(decoders, str) else list(decoders or ())
+
+
+def listed(work: Work) -> list[sinter.Task] | Path:
+    if isinstance(work, str | os.PathLike):
+        return Path(work)
+    return [work] if isinstance(work, sinter.Task) else list(work)
+
+
 def write_workload(
     work: Work, folder: Path, decoders: Iterable[str] | None, seconds: float | None, **keys: Any
 ) -> Workload:
     """`keys` are those of a workload's entry, or None."""
-    names = [decoders] if isinstance(decoders, str) else list(decoders or ())
-    if isinstance(work, str | os.PathLike):
+    names = names_in(decoders)
+    tasks = listed(work)
+    if isinstance(tasks, Path):
         if given := [key for key, value in {**keys, "decoders": names or None}.items() if value is not None]:
             raise Error(f"{given[0]} is for tasks; a workload's entries have their own")
-        return Workload(Path(work).absolute(), {})
-    tasks: list[sinter.Task] = [work] if isinstance(work, sinter.Task) else list(work)
+        return Workload(tasks.absolute(), [])
     if not tasks:
         raise Error("there are no tasks")
     experiments = [_Experiment.of(task) for task in tasks]
     uses = Counter(experiment.name for experiment in set(experiments))
-    workload = Workload(folder / "tasks.toml", {})
-    lines: list[str] = []
-    for task, experiment in zip(tasks, experiments, strict=True):
-        # A point's noise depends on its file's name, so a file keeps the one that a workload would give it.
-        is_named = experiment.name and experiment.name.isprintable() and uses[experiment.name] == 1
-        name = experiment.name if is_named else experiment.own_name
-        workload.metadata[name] = json.loads(experiment.metadata)
-        workload.origins[name] = f"tasks[{len(lines)}]"
-        (folder / name).write_bytes(experiment.circuit)
-        entry: dict[str, Any] = _entry(task, names, keys) | {
-            "circuit": name,
-            "metadata": _labels(workload.metadata[name]),
-            "postselected_detectors": list(experiment.detectors) or None,
-            "postselected_observables": list(experiment.observables) or None,
-        }
-        if seconds is None:
-            _check_that_it_stops(entry, workload.origins[name])
+    workload = Workload(folder / "tasks.toml", [])
+    repeats = Counter[tuple[_Experiment, str]]()
+    for place, (task, experiment) in enumerate(zip(tasks, experiments, strict=True)):
+        origin = f"tasks[{place}]"
+        dem = None
         if experiment.dem is not None:
-            entry["decoder_dem"] = f"{experiment.own_name}.dem"
-            workload.origins[entry["decoder_dem"]] = f"tasks[{len(lines)}].detector_error_model"
-            (folder / entry["decoder_dem"]).write_text(experiment.dem, encoding="utf-8")
-        values = (f"{key} = {_toml(value)}\n" for key, value in entry.items() if value is not None)
-        lines.append("[[streams]]\n" + "".join(values))
-        if task.decoder is None:
-            on_file = copy.copy(task)
-            on_file.circuit, on_file.circuit_path = None, folder / name
-            workload.open_tasks[name] = (on_file, lines[-1])
-    workload.file.write_text("\n".join(lines) + "\n", encoding="utf-8")
+            dem = f"{experiment.own_name}.dem"
+            workload.origins[dem] = f"{origin}.detector_error_model"
+            (folder / dem).write_text(experiment.dem, encoding="utf-8")
+        for table in _rules_and_limits(task, experiment, names, keys):
+            if seconds is None:
+                _check_that_it_stops(table, origin)
+            # A point's noise depends on its file's name, so a file keeps that which a workload gives it.
+            is_named = experiment.name and experiment.name.isprintable() and uses[experiment.name] == 1
+            name = experiment.name if is_named else experiment.own_name
+            # A task that is given again gets shots of its own, so that the results can be added up.
+            if repeat := repeats[experiment, table["rule"]]:
+                name = f"{repeat}-{experiment.own_name}"
+            repeats[experiment, table["rule"]] += 1
+            workload.origins[name] = origin
+            (folder / name).write_bytes(experiment.circuit)
+            source = {
+                "circuit": name,
+                "metadata": _labels(json.loads(experiment.metadata)),
+                "postselected_detectors": list(experiment.detectors) or None,
+                "postselected_observables": list(experiment.observables) or None,
+                "decoder_dem": dem,
+            }
+            workload.entries.append(Entry(origin, experiment, task.decoder, table | source))
+    tables = [entry.table for entry in workload.entries if entry.is_run]
+    workload.file.write_text("\n".join(tables) + "\n", encoding="utf-8")
     return workload

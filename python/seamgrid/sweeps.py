@@ -3,7 +3,6 @@
 import hashlib
 import json
 import os
-import shutil
 import tempfile
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -15,21 +14,18 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import sinter
-import stim
 
-from seamgrid._core import Error
+from seamgrid._core import RULE_VERSION, Error
 from seamgrid._fits import Interval
 from seamgrid._program import run_program
+from seamgrid._rival_rows import rivals_of, row_of_rival
 from seamgrid._sources import read_source
-from seamgrid._tasks import Work, Workload, rule_of, write_workload
-from seamgrid._versus import rows_of_rivals, with_others
-from seamgrid.sinter import SinterDecoder
+from seamgrid._tasks import Entry, Work, Workload, listed, names_in, rule_of, write_workload
+from seamgrid._versus import other_decoders, try_others, with_others
 
 __all__ = ["Estimate", "Job", "collect", "estimate"]
 
 Result = TypeVar("Result")
-# By file, as `Workload.metadata`.
-_TaskMetadata = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -43,35 +39,82 @@ class Estimate:
     per_round: Interval | None  # None too unless the metadata has `rounds`.
 
 
-def _of_tasks(results: Iterable[tuple[Result, Any]], tasks: _TaskMetadata) -> list[tuple[Result, Any]]:
-    """Gives results their tasks' order and metadata. A directory may also have those of other tasks."""
-    if not tasks:
-        return list(results)
-    places = {file: place for place, file in enumerate(tasks)}
-    files = [(result, str(given.get("file"))) for result, given in results if isinstance(given, dict)]
-    ours = sorted((pair for pair in files if pair[1] in places), key=lambda pair: places[pair[1]])
-    return [(result, tasks[file]) for result, file in ours]
+def _points_of(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
+    """Each entry's point, without counts. Only its id tells it from a directory's other points."""
+    (record,) = (each for each in json.loads((out / "run.json").read_bytes())["runs"] if each["run"] == run)
+    places = [place for place, entry in enumerate(entries) if entry.is_run]
+    ids = {place: each["strong_id"] for place, each in zip(places, record["entries"], strict=True)}
+    points = json.loads((out / "tallies.json").read_bytes())["points"]
+    rows = [_without_shots(entry) for entry in entries]
+    for place, strong_id in ids.items():
+        rows[place] = rows[place].with_edits(
+            strong_id=strong_id, decoder=points.get(strong_id, {}).get("decoder")
+        )
+    return rows
 
 
-def _rows(out: Path) -> list[sinter.TaskStats]:
-    return sorted((reduce(add, rows) for rows in read_source(out).rows.values()), key=lambda row: row.decoder)
+def _without_shots(entry: Entry) -> sinter.TaskStats:
+    strong_id = hashlib.sha256(entry.table.encode()).hexdigest()
+    return sinter.TaskStats(strong_id, f"seamgrid-{entry.keys['rule']}-{RULE_VERSION}", entry.metadata)
 
 
-def _stats(rows: list[sinter.TaskStats], tasks: _TaskMetadata) -> list[sinter.TaskStats]:
-    stats = []
-    for row, metadata in _of_tasks(((row, row.json_metadata) for row in rows), tasks):
-        own = replace(row, json_metadata=metadata)
-        stats += [own, *rows_of_rivals(own)]
+def _rows(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
+    """One for each entry. A user's own workload has none, and gets all of the directory's."""
+    rows = {strong_id: reduce(add, alike) for strong_id, alike in read_source(out).rows.items()}
+    if not entries:
+        return sorted(rows.values(), key=lambda row: row.decoder)
+    return [
+        replace(rows.get(point.strong_id, point), json_metadata=point.json_metadata)
+        for point in _points_of(entries, out, run)
+    ]
+
+
+def _with_rivals(row: sinter.TaskStats, entry: Entry, names: list[str]) -> Iterator[sinter.TaskStats]:
+    """A row for each of `names`, if the entry compares them. The first rule's is `row`."""
+    if row.discards and not (entry.experiment.detectors or entry.experiment.observables):
+        warnings.warn(
+            f"{row.discards} shots of {entry.origin} had no right correction, and are its discards",
+            stacklevel=4,
+        )
+    if entry.decoder is not None or entry.experiment.observables or not names:
+        yield row
+        return
+    first = [rule_of(name) for name in names].index(entry.keys["rule"])
+    labels = {rule_of(label): label for label in rivals_of(row)}
+    for place, name in enumerate(names):
+        rule = rule_of(name)
+        label = labels.get(rule, f"seamgrid-{rule}-{RULE_VERSION}") if rule else name
+        result = row if place == first else row_of_rival(row, label)
+        if rule and result.shots < row.shots:
+            warnings.warn(
+                f"{name} has only {result.shots} of the {row.shots} shots of {entry.origin}", stacklevel=4
+            )
+        yield result
+
+
+def _stats(rows: list[sinter.TaskStats], entries: list[Entry], names: list[str]) -> list[sinter.TaskStats]:
+    stats: list[sinter.TaskStats] = []
+    for place, row in enumerate(rows):
+        if not entries:
+            stats += [row, *(row_of_rival(row, name) for name in rivals_of(row))]
+        elif not entries[place].is_estimated:
+            stats += _with_rivals(row, entries[place], names)
     return stats
 
 
-def _estimates(out: Path, tasks: _TaskMetadata) -> list[Estimate]:
-    points = sorted(read_source(out).estimates.values(), key=lambda point: point.decoder)
-    estimates = []
-    for point, metadata in _of_tasks(((point, point.metadata) for point in points), tasks):
+def _estimates(entries: list[Entry], out: Path, run: int) -> list[Estimate]:
+    found = {}
+    for strong_id, point in read_source(out).estimates.items():
         rates = (point.estimate("shot"), point.estimate("round"))
         per_shot, per_round = (Interval(rate.value, rate.low, rate.high) if rate else None for rate in rates)
-        estimates.append(Estimate(point.strong_id, point.decoder, metadata, per_shot, per_round))
+        found[strong_id] = Estimate(strong_id, point.decoder, point.metadata, per_shot, per_round)
+    if not entries:
+        return sorted(found.values(), key=lambda estimate: estimate.decoder)
+    estimates = []
+    for entry, row in zip(entries, _points_of(entries, out, run), strict=True):
+        if entry.is_estimated:
+            none_yet = Estimate(row.strong_id, row.decoder, None, None, None)
+            estimates.append(replace(found.get(row.strong_id, none_yet), json_metadata=entry.metadata))
     return estimates
 
 
@@ -82,57 +125,43 @@ def _written(tasks: Work, **keys: Any) -> Iterator[tuple[Workload, Path]]:
         yield write_workload(tasks, Path(folder), **keys), Path(folder, "results")
 
 
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def _kept_in(out: Path, workload: Workload) -> Workload:
     """Copies tasks' files to their results, where `seamgrid explain` will need them."""
-    if not workload.metadata:
+    if not workload.entries:
         return workload
     digest = hashlib.sha256()
     for file in sorted(workload.file.parent.iterdir()):
         digest.update(file.read_bytes())
     folder = out.absolute() / "tasks" / digest.hexdigest()[:16]
-    if not folder.exists():
-        try:
-            shutil.copytree(workload.file.parent, folder.with_suffix(".new"), dirs_exist_ok=True).rename(
-                folder
-            )
-        except OSError as error:
-            raise Error(f"can't keep the tasks in {out}: {error}") from None
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        for file in workload.file.parent.iterdir():
+            kept = folder / file.name
+            if not kept.exists() or kept.read_bytes() != file.read_bytes():  # A crash may have cut it.
+                kept.write_bytes(file.read_bytes())
+        for path in (*folder.iterdir(), folder, folder.parent, out):
+            _sync(path)
+    except OSError as error:
+        raise Error(f"can't keep the tasks in {out}: {error}") from None
     return replace(workload, file=folder / workload.file.name)
 
 
 def _sweep(workload: Workload, out: Path, **options: Any) -> Any:
     """Returns the report."""
-    workload.run("sweep", out=out, **options)
+    interrupts: list[None] = []
+    workload.run("sweep", out=out, on_interrupt=lambda: interrupts.append(None), **options)
     report = json.loads((out / "report.json").read_bytes())
-    if report["interrupted"]:
+    if report["interrupted"] or interrupts:
         warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
     return report
-
-
-def _other_decoders(names: list[str], custom: Mapping[str, sinter.Decoder]) -> dict[str, sinter.Decoder]:
-    known = {**sinter.BUILT_IN_DECODERS, **custom}
-    others = [name for name in names if rule_of(name) is None]
-    if unknown := set(others) - set(known):
-        raise Error(f"the decoder {min(unknown)!r} is no rule, none of sinter's, and not in custom_decoders")
-    if others and others == names:
-        raise Error("other decoders get the shots of one of Seamgrid's rules; add one, such as 'correlated'")
-    # One that isn't installed should say so before the sweep, and not after it.
-    for name in others:
-        known[name].compile_decoder_for_dem(dem=stim.DetectorErrorModel("error(0.1) D0 L0"))
-    return {name: known[name] for name in others}
-
-
-def _with_others(
-    row: sinter.TaskStats, workload: Workload, seed: int, others: Mapping[str, sinter.Decoder]
-) -> sinter.TaskStats:
-    if not others or row.json_metadata["file"] not in workload.open_tasks:
-        return row
-    task, entry = workload.open_tasks[row.json_metadata["file"]]
-    alone = workload.file.with_name("alone.toml")
-    alone.write_text(entry, encoding="utf-8")
-    return with_others(
-        row, task, alone, seed, {row.decoder: SinterDecoder(rule=rule_of(row.decoder)), **others}
-    )
 
 
 def collect(
@@ -161,8 +190,10 @@ def collect(
         out: Keeps the results in this directory, with their plots. Those that are there are extended.
         save_failures: Keeps up to so many failed shots of each task in `out`.
     """
-    names = [decoders] if isinstance(decoders, str) else list(decoders or ())
-    others = _other_decoders(names, custom_decoders or {})
+    names = names_in(decoders)
+    tasks = listed(tasks)
+    tasks_own = [] if isinstance(tasks, Path) else [getattr(task, "decoder", "") for task in tasks]
+    others = other_decoders(names, tasks_own, custom_decoders or {})
     if save_failures and out is None:
         raise Error("save_failures needs `out`, a directory for the shots")
     if others and out is not None:
@@ -174,12 +205,10 @@ def collect(
         workload,
         spare,
     ):
-        if others and any(
-            task.postselected_observables_mask is not None for task, _ in workload.open_tasks.values()
-        ):
-            raise Error(
-                "decoders can't be compared with postselected observables: each would discard other shots"
-            )
+        entries = workload.entries
+        if entries and not any(entry.is_run for entry in entries):
+            return _stats([_without_shots(entry) for entry in entries], entries, names)
+        try_others([entry for entry in entries if entry.decoder is None and entry.is_run], others)
         results = spare if out is None else Path(out)
         report = _sweep(
             workload if out is None else _kept_in(results, workload),
@@ -190,15 +219,16 @@ def collect(
             seed=seed,
             print_progress=print_progress,
         )
-        rows = _rows(results)
+        rows = _rows(entries, results, report["run"])
         try:
-            for i, row in enumerate(rows):
-                rows[i] = _with_others(row, workload, report["seed"], others)
+            for i, entry in enumerate(entries):
+                if others and entry.decoder is None and rows[i].shots:
+                    rows[i] = with_others(rows[i], entry, workload.file.parent, report["seed"], others)
         except KeyboardInterrupt:
             warnings.warn(
                 "the other decoders were interrupted, so some tasks lack their counts", stacklevel=2
             )
-        return _stats(rows, workload.metadata)
+        return _stats(rows, entries, names)
 
 
 def estimate(
@@ -216,7 +246,7 @@ def estimate(
     keys = {"estimator": estimator, "max_relative_error": max_relative_error, "decoders": decoders}
     with _written(tasks, seconds=seconds, **keys) as (workload, spare):
         results = spare if out is None else Path(out)
-        _sweep(
+        report = _sweep(
             workload if out is None else _kept_in(results, workload),
             results,
             plots=out is not None,
@@ -224,33 +254,39 @@ def estimate(
             seed=seed,
             print_progress=print_progress,
         )
-        return _estimates(results, workload.metadata)
+        return _estimates(workload.entries, results, report["run"])
 
 
 class Job:
     """A sweep on a cluster's own machines, from `Cluster.submit` or `Cluster.job`."""
 
-    def __init__(self, cluster_file: Path, id: str, tasks: _TaskMetadata | None = None) -> None:
+    def __init__(
+        self, cluster_file: Path, id: str, entries: Iterable[Entry] = (), decoders: Iterable[str] = ()
+    ) -> None:
         self.id = id
         self._cluster_file = cluster_file
-        self._tasks = tasks or {}
+        self._entries = list(entries)  # Of its first run.
+        self._decoders = list(decoders)
 
     def __repr__(self) -> str:
         return f"<seamgrid.Job {self.id}>"
 
     @staticmethod
     def _submit(cluster_file: Path, tasks: Work, flags: dict[str, Any], **keys: Any) -> "Job":
-        with _written(tasks, seconds=flags["seconds"], **keys) as (workload, _):
+        names = names_in(keys.pop("decoders"))
+        with _written(tasks, decoders=names, seconds=flags["seconds"], **keys) as (workload, _):
+            if workload.entries and not any(entry.is_run for entry in workload.entries):
+                raise Error("no task asks for a shot, so there is no job to submit")
             printed = workload.run("submit", cluster=cluster_file, **flags)
-        return Job(cluster_file, printed.split()[-1], workload.metadata)
+        return Job(cluster_file, printed.split()[-1], workload.entries, names)
 
     def _run(self, verb: str, **options: Any) -> str:
         return run_program("job", verb, self.id, cluster=self._cluster_file, **options)
 
-    def _read(self, read: Callable[[Path, _TaskMetadata], Result]) -> Result:
+    def _read(self, read: Callable[[list[Entry], Path, int], Result]) -> Result:
         with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
             self._run("fetch", out=folder, plots=False)
-            return read(Path(folder), self._tasks)
+            return read(self._entries, Path(folder), 1)
 
     def state(self) -> str:
         """One of "queued", "running", "done", "cancelled" and "failed"."""
@@ -263,7 +299,7 @@ class Job:
 
     def stats(self) -> list[sinter.TaskStats]:
         """The counts so far."""
-        return self._read(lambda out, tasks: _stats(_rows(out), tasks))
+        return _stats(self._read(_rows), self._entries, self._decoders)
 
     def estimates(self) -> list[Estimate]:
         """What splitting has given so far."""
