@@ -21,7 +21,8 @@ class Legs {
   bool empty() const { return ends_.empty(); }
   /// Where the next one begins.
   uint32_t end() const { return empty() ? 0 : ends_.back(); }
-  /// The furthest end of any that was started, refuted ones included.
+  /// The furthest end of any that was started, refuted ones and the last included. A retry goes at
+  /// least so far, so refutations end.
   uint32_t furthest() const { return furthest_; }
 
   /// Drops those that a declared length has outdated: it may stretch the segment over rounds whose edges they

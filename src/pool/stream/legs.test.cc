@@ -26,11 +26,18 @@ struct Seen {
   std::vector<Round> last_legs;  ///< Their rounds.
 };
 
+/// How the units depart from what the pool expects of them.
+struct Surprises {
+  std::function<bool(const Leg&)> refutes = [](const Leg&) { return false; };
+  uint64_t ns_per_byte = 1000;  ///< So slow that a small device's windows are long ones.
+};
+
 /// Does the real work on the test's thread, and answers after a simulated time.
 class InlineUnits final : public OwnUnits {
  public:
-  InlineUnits(SimulatedLoop& loop, const ModelStore& store, Handlers handlers, Seen& seen)
-      : loop_(loop), models_(store), handlers_(std::move(handlers)), seen_(seen) {}
+  InlineUnits(SimulatedLoop& loop, const ModelStore& store, Handlers handlers, Seen& seen,
+              const Surprises& surprises)
+      : loop_(loop), models_(store), handlers_(std::move(handlers)), seen_(seen), surprises_(surprises) {}
 
   void start(std::vector<Order> orders, Priority, Time) override {
     const Order& order = orders.at(0);
@@ -82,17 +89,18 @@ class InlineUnits final : public OwnUnits {
         has_moved = true;
       }
     }
+    const bool refutes = box.leg.begin != 0 && surprises_.refutes(box.leg);
     for (BoxIndex i = 0; i < box.boxes; i++) {
       Answer its = answers[i].value_or(Answer{order.attempt});
+      if (refutes) its = {.attempt = order.attempt, .mishap = Mishap::kRefuted};
       its.box = i;
       seen_.refuted += its.mishap == Mishap::kRefuted;
       answer(std::move(its), box.job.input_bytes() / box.boxes);
     }
   }
 
-  /// So slowly that a small device's windows are long ones.
   void answer(Answer answer, size_t bytes) {
-    answer.cpu_ns = 1000 * bytes;
+    answer.cpu_ns = surprises_.ns_per_byte * bytes;
     answer.round_ns = 1;
     loop_.post_after(std::chrono::nanoseconds(answer.cpu_ns), [this, answer] {
       handlers_.on_answer(answer);
@@ -104,6 +112,7 @@ class InlineUnits final : public OwnUnits {
   MappedModels models_;
   const Handlers handlers_;
   Seen& seen_;
+  const Surprises& surprises_;
   std::array<Corrector, 4> correctors_;
 };
 
@@ -133,12 +142,13 @@ class LegsTest : public testing::Test {
   const std::shared_ptr<SimulatedLoop> loop_ = std::make_shared<SimulatedLoop>();
   const std::shared_ptr<ModelStore> store_ = std::make_shared<ModelStore>();
   Seen seen_;
+  Surprises surprises_;
   Pool pool_{
       {.loop = loop_,
        .prepare = [this](const Model& model) { return std::make_shared<const PoolModel>(store_, model); },
        .start_units =
            [this](Units::Handlers handlers) {
-             return std::make_unique<InlineUnits>(*loop_, *store_, std::move(handlers), seen_);
+             return std::make_unique<InlineUnits>(*loop_, *store_, std::move(handlers), seen_, surprises_);
            }},
       LateWindows::kWait};
 };
@@ -187,6 +197,54 @@ TEST_F(LegsTest, KeepWindowsThatComeAtOnceFromHoldingEveryUnit) {
   EXPECT_TRUE(reader.done());
   EXPECT_EQ(seen_.whole, 1);
   EXPECT_GT(seen_.early_legs, 2);
+}
+
+TEST_F(LegsTest, EndThoughNoScoutIsLongEnoughForTheLast) {
+  TestStream stream = new_stream(Rule::kCorrelated, 0.05);
+  stream.add({.length = kCore, .max_batch = 1000});
+  surprises_.ns_per_byte = 10'000;
+  surprises_.refutes = [](const Leg& leg) { return !leg.has_scout(); };
+  TestReader reader(pool_, stream, {}, stream.segments()[0].rounds);
+  loop_->run_for(1s);
+  reader.let_in(stream.end().round);
+  loop_->run_for(20s);
+  EXPECT_GT(seen_.refuted, 0);
+  EXPECT_TRUE(reader.done());
+}
+
+TEST_F(LegsTest, LeaveNoWindowOfAStoredShotUncut) {
+  constexpr uint32_t kLongCore = 31'000;  // It goes in legs before any result has shown what a round costs.
+  TestStream sample = new_stream(Rule::kCorrelated, 0.05);
+  sample.add({.length = 200});
+  const RoundBatch& bulk = sample.batches().end()[-3];
+  Round corrected = 0;
+  const auto decoder = pool_.open(pool_.prepare(sample.model().with_windowing({kLongCore, kBuffer})),
+                                  {.rule = Rule::kCorrelated},
+                                  [&](const CorrectionBatch& batch) { corrected += batch.extent.rounds; });
+  decoder->feed_under({{{}, sample.batches()[0].extent.rounds, kEndless}, sample.batches()[0].defects},
+                      nullptr);
+  for (Round round = sample.batches()[0].extent.rounds; round < 3 * kLongCore + kBuffer;
+       round += bulk.extent.rounds)
+    decoder->feed_under({{{round, 0, round}, bulk.extent.rounds, kEndless}, bulk.defects}, nullptr);
+  loop_->run_for(60s);
+  EXPECT_GT(seen_.early_legs, 0);
+  EXPECT_EQ(corrected, 3 * kLongCore);
+}
+
+TEST_F(LegsTest, EndWhateverTheCostsAndWhicheverBatonsAreRefuted) {
+  TestStream stream = new_stream(Rule::kCorrelated, 0.05);
+  stream.add({.length = 2 * kCore, .max_batch = 100});
+  for (uint64_t seed = 0; seed < 8; seed++) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    surprises_.ns_per_byte = 6400;
+    surprises_.refutes = [&](const Leg&) {
+      surprises_.ns_per_byte = uint64_t{50} << random() % 8;
+      return random() % 4 <= seed % 4;
+    };
+    read(stream, seed < 4 ? 1us : 10ms);
+  }
+  EXPECT_GT(seen_.refuted, 8);
 }
 
 TEST_F(LegsTest, StartAgainWhenTheModelChangesInMidWindow) {
