@@ -125,6 +125,18 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
   return handle;
 }
 
+/// After this the program needs only its own replicas.
+void spread_model(ClientState& state, const StreamName& side_name, const Model& model) {
+  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
+  const auto side = find(state, side_name, timeout);
+  const auto program = find(state, {side_name.user, stream_beside(side_name.name).value()}, timeout);
+  if (!side || !program) throw Error("the stream was deleted");
+  const Call<std::monostate> call(state.first_thread(), [&](ClientCore& core, Callback<std::monostate> done) {
+    return core.catalog().spread_model(*program, *side, model.bytes(), timeout, std::move(done));
+  });
+  call.get(state.options().check_interrupt);
+}
+
 }  // namespace
 
 /// The client in one process. A forked child makes its own, and leaks its parent's.
@@ -275,9 +287,12 @@ void ProducerHandle::replace_side_stream(const StreamName& name, const Model& mo
                                          const std::function<void()>& check_owner) {
   const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
   const std::optional<StreamRecord> old = find(*client_, name, timeout);
-  check_owner();
-  if (old) discard(*client_, *old, timeout);
+  if (!old || old->model_id != model.id()) {
+    check_owner();
+    if (old) discard(*client_, *old, timeout);
+  }
   open_as(client_, {.user = name.user, .name = name.name, .background = true}, model, timeout);
+  spread_model(*client_, name, model);
 }
 
 std::vector<std::shared_ptr<StreamHandle>> Client::handles() {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "log/replication/voter.h"
+
 namespace seamgrid::roundlog {
 namespace {
 
@@ -47,12 +49,12 @@ bool Health::is_catching_up(const Replica& replica) const {
     return true;
   if (replica.opened_at > now - kOpeningGrace) return false;
   const auto& [commit, since] = replica.peers_commit;
-  return repair_.is_repairing(replica.id) || (replica.end() != 0 && !host_.has_model(replica.id)) ||
+  return repair_.is_repairing(replica.id) || (replica.end() != 0 && !has_all_models(host_, replica)) ||
          (replica.commit() < commit && now - since > kLongestLag);
 }
 
 Index Health::saved_entries(const Replica& replica) const {
-  if (!host_.has_model(replica.id)) return 0;
+  if (!has_all_models(host_, replica)) return 0;
   Index saved = replica.commit();
   while (saved > replica.first() && replica.slot(saved - 1).frame > store_.journal().synced_frame()) --saved;
   return saved;

@@ -442,6 +442,7 @@ std::optional<StreamView> Service::view(StreamId stream) const {
       .held_bytes = replica->cost_from(replica->first()),
       .catching_up = replica->standing != Standing::kVoter || state_->repair.is_repairing(stream) ||
                      !replica->unreadable.empty(),
+      .named_models = replica->named_models(),
   };
 }
 

@@ -40,6 +40,9 @@ class Host {
   virtual bool take_on_trust(StreamId stream, uint64_t bytes) = 0;
   /// Whether the node has saved what it takes to decode the stream. If not, it vouches for no entry.
   virtual bool has_model(StreamId stream) const = 0;
+  /// The same for a model that a batch names (rounds/named_model.h). Without it, the replica takes the batch
+  /// only as another's copy. The node must keep, or else fetch, each of `StreamView::named_models`.
+  virtual bool has_named_model(StreamId /*stream*/, const std::string& /*id*/) const { return true; }
   /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so
   /// it names the stream even if no copy of the catalog does.
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }
@@ -117,6 +120,7 @@ struct StreamView {
   uint64_t held_bytes = 0;  ///< `Entry::cost` of all that isn't discarded.
   /// It isn't a full, voting replica just now. What it has committed is right all the same.
   bool catching_up = false;
+  std::set<std::string> named_models;  ///< The ids of those that its batches name.
 };
 
 /// How many entries a replica has.

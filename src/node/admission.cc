@@ -102,6 +102,17 @@ void Admission::set_disk_room(uint64_t bytes) { disk_bound_ = unread_share(bytes
 
 void Admission::set_model_bytes(StreamId id, uint64_t bytes) { streams_.at(id).model->second.bytes = bytes; }
 
+void Admission::set_named_models(StreamId id, const std::map<std::string, uint64_t>& bytes) {
+  KeptModels& models = streams_.at(id).user->second.models;
+  while (const auto named = named_models_.extract(id)) {
+    if (--named.mapped()->second.streams == 0) models.erase(named.mapped());
+  }
+  for (const auto& [model_id, size] : bytes) {
+    KeptModel& model = named_models_.emplace(id, models.try_emplace(model_id).first)->second->second;
+    model = {model.streams + 1, std::max(model.bytes, size)};
+  }
+}
+
 void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
   const auto user = users_.try_emplace(stream.user).first;
   user->second.bounds = user_bounds;
@@ -116,6 +127,7 @@ void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
 
 void Admission::remove(StreamId id) {
   if (!streams_.contains(id)) return;
+  set_named_models(id, {});
   Stream stream = streams_.at(id);
   streams_.erase(id);
   count(stream, -1);

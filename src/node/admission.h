@@ -78,6 +78,8 @@ class Admission {
   std::map<std::string, uint64_t> unread_outside_jobs() const;
   std::set<std::string> model_ids() const;
   void set_model_bytes(StreamId id, uint64_t bytes);
+  /// The other models that are kept for it, by id, with their bytes or 0. They count as its own does.
+  void set_named_models(StreamId id, const std::map<std::string, uint64_t>& bytes);
 
   /// Nothing if the stream may append a batch of that size.
   std::optional<BoundReached> judge(StreamId id, uint64_t bytes) const;
@@ -144,6 +146,7 @@ class Admission {
   bool node_overloaded_ = false;
   Users users_;  ///< Those with a stream here.
   IdMap<Stream> streams_;
+  std::multimap<StreamId, KeptModels::iterator> named_models_;
 };
 
 }  // namespace seamgrid

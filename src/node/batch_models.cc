@@ -1,24 +1,11 @@
 #include "node/batch_models.h"
 
 #include "base/error.h"
-#include "rounds/notes.h"
 
 namespace seamgrid {
 namespace {
 
 constexpr Duration kRetryAfter = std::chrono::milliseconds(500);
-
-std::optional<NamedModel> first_named(const RoundBatch& batch) {
-  std::vector<Blob> notes;
-  try {
-    find_notes(batch.defects, notes);
-  } catch (const Error&) {  // The windows with the damage will fail.
-  }
-  for (const Blob& note : notes) {
-    if (std::optional<NamedModel> named = named_model(note.view())) return named;
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -32,7 +19,7 @@ BatchModels::BatchModels(const Parts& parts, const StreamRecord& stream,
       retry_(parts.loop.make_timer([this] { look_for(nullptr); })) {}
 
 std::shared_ptr<const ReadyModel> BatchModels::of(const RoundBatch& batch) {
-  const std::optional<NamedModel> named = first_named(batch);
+  const std::optional<NamedModel> named = named_model(batch);
   if (!named) return own_;
   if (!is_looking_ && named != wanted_) {
     check_model_id(named->id);

@@ -86,6 +86,10 @@ class HeldStreams {
   bool has_model(StreamId id) const;
   /// Whether it is temporary, and this node has long heard nothing of its clients.
   bool is_unused(StreamId id) const;
+  /// See `Admission::set_named_models`. The stream needn't be here.
+  void set_named_models(StreamId id, const std::map<std::string, uint64_t>& bytes) {
+    if (streams_.contains(id)) admission_.set_named_models(id, bytes);
+  }
   /// Their files have gone, so they must be fetched again.
   void on_models_lost(const std::set<std::string>& model_ids);
 

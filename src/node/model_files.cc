@@ -13,10 +13,6 @@ namespace {
 
 constexpr size_t kDigits = 64;
 
-bool is_model_id(std::string_view id) {
-  return id.size() == kDigits && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 /// Whether this file is a model, or the start of one whose saving was cut short. Its name alone doesn't tell,
 /// since other programs name files by their hashes too.
 bool is_ours(const Files& files, const std::string& name) {
@@ -32,6 +28,10 @@ bool is_ours(const Files& files, const std::string& name) {
 Model checked_model(const std::string& id, const Blob& bytes) {
   if (content_id(bytes.view()) != id) throw Error("the bytes of model {} don't match its name", id);
   return Model(bytes);
+}
+
+bool is_model_id(std::string_view id) {
+  return id.size() == kDigits && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 void check_model_id(std::string_view id) {

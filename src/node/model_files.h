@@ -12,7 +12,9 @@
 
 namespace seamgrid {
 
-/// Throws `Error` unless `id` has the form of `Model::id`.
+/// Whether it has the form of `Model::id`.
+bool is_model_id(std::string_view id);
+/// Throws `Error` unless it has.
 void check_model_id(std::string_view id);
 /// Throws `Error` unless the bytes are the model of that name.
 Model checked_model(const std::string& id, const Blob& bytes);

@@ -8,9 +8,9 @@ constexpr size_t kMostFetches = 4;
 
 }  // namespace
 
-void ModelSearch::fetch(StreamId stream, const std::vector<Holder>& holders, Done done) {
+void ModelSearch::fetch(const wire::GetModel& request, const std::vector<Holder>& holders, Done done) {
   Fetch& fetch = waiting_.emplace_back();
-  fetch.stream = stream;
+  fetch.request = request;
   fetch.done = std::move(done);
   for (const Holder& holder : holders) fetch.attempts.push_back({holder});
   start_waiting();
@@ -41,7 +41,7 @@ void ModelSearch::ask_next(Fetches::iterator fetch) {
   const ModelTransfer::Options options{.address = attempt.holder.address,
                                        .hello = attempt.holder.hello,
                                        .silence = attempt.is_last ? kHangUpAfter : timeout_};
-  fetch->transfer.emplace(loop_, network_, options, wire::GetModel{fetch->stream}, on_response);
+  fetch->transfer.emplace(loop_, network_, options, fetch->request, on_response);
 }
 
 void ModelSearch::finish(Fetches::iterator fetch, std::optional<Blob> model) {

@@ -24,7 +24,7 @@ class ModelSearch {
 
   /// Asks each in turn, and then with a longer timeout those that it left. It may call `done` at once.
   /// A few fetches run at a time, in order.
-  void fetch(StreamId stream, const std::vector<Holder>& holders, Done done);
+  void fetch(const wire::GetModel& request, const std::vector<Holder>& holders, Done done);
 
  private:
   struct Attempt {
@@ -32,7 +32,7 @@ class ModelSearch {
     bool is_last = false;  ///< For this holder.
   };
   struct Fetch {
-    StreamId stream = 0;
+    wire::GetModel request;
     std::deque<Attempt> attempts;
     Done done;
     std::optional<ModelTransfer> transfer;

@@ -68,7 +68,7 @@ struct Searcher {
 
   std::optional<Blob> fetch(const std::vector<ModelSearch::Holder>& holders) {
     std::optional<Blob> result;
-    search.fetch(1, holders, [&](std::optional<Blob> model) {
+    search.fetch({1}, holders, [&](std::optional<Blob> model) {
       result = std::move(model);
       loop.post([&] { loop.stop(); });
     });

@@ -5,6 +5,7 @@
 #include "node/disk_gauge.h"
 #include "node/job_feed.h"
 #include "node/peers.h"
+#include "node/program_models.h"
 #include "node/replacer.h"
 #include "node/session.h"
 #include "node/stamp_note.h"
@@ -143,6 +144,8 @@ class Node::State final : roundlog::Host {
 
   bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
 
+  bool has_named_model(StreamId stream, const std::string& id) const override { return program_models_.has(stream, id); }
+
   bool turns_clients_away() const override { return parts_.turns_clients_away(); }
 
   /// Those who were turned away may have come for any of them.
@@ -171,7 +174,10 @@ class Node::State final : roundlog::Host {
   }
 
   void on_change(StreamId stream) override {
-    if (const auto view = log_.view(stream)) streams_.on_view(stream, *view, now());
+    const std::optional<roundlog::StreamView> view = log_.view(stream);
+    if (!view) return;
+    streams_.on_view(stream, *view, now());
+    program_models_.on_view(stream, *view);
   }
 
   void on_moved(StreamId stream, const roundlog::Placement& placement) override {
@@ -255,6 +261,7 @@ class Node::State final : roundlog::Host {
     const bool is_recovered = std::exchange(recovery_base_, catalog.lineage.base) != catalog.lineage.base;
     for (const StreamId id : is_recovered ? all_streams() : std::vector<StreamId>{}) follow_catalog(id);
     for (const StreamId id : changed) follow_catalog(id);
+    program_models_.on_catalog(changed);
     for_sessions(&Session::retry_parked);
   }
 
@@ -352,6 +359,7 @@ class Node::State final : roundlog::Host {
     if (ticks_ % kTicksPerSlowTick == 4) {
       if (turns_clients_away()) keep_temporary_streams(now);
       streams_.tick(now);
+      program_models_.fetch_missing();
     }
     if (ticks_ % kTicksPerReplacing == 0 && catalog_was_current_) replace_dead_nodes(now);
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
@@ -373,14 +381,19 @@ class Node::State final : roundlog::Host {
     const auto needed = std::make_shared<std::set<std::string>>(streams_.model_ids());
     const auto add = [this, needed](std::span<const StreamId> ids) {
       for (const StreamId id : ids) {
-        if (!streams_.find(id) && log_.placement_version(id)) needed->insert(record_in_journal(id).model_id);
+        if (streams_.find(id) || !log_.placement_version(id)) continue;
+        needed->insert(record_in_journal(id).model_id);
+        needed->merge(log_.view(id)->named_models);
       }
     };
     walks_.start(log_.streams(), add, [this, needed] {
       needed->merge(streams_.model_ids());
       const bool knows_all = needed->erase("") == 0;
       models_.clean(std::move(*needed), knows_all, now(),
-                    std::bind_front(&HeldStreams::on_models_lost, &streams_));
+                    [this](const std::set<std::string>& lost) {
+        streams_.on_models_lost(lost);
+        program_models_.on_lost(lost);
+      });
     });
   }
 
@@ -487,6 +500,7 @@ class Node::State final : roundlog::Host {
   ReadyModels models_;
   Peers peers_;
   HeldStreams streams_;
+  ProgramModels program_models_{loop_, control_, streams_, models_, peers_};
   const std::unique_ptr<roundlog::Disk> disk_;
   roundlog::Service log_;
   StampNote stamp_note_{machine_.control()};

@@ -122,7 +122,12 @@ std::vector<LenderAddress> Peers::lenders(const std::vector<NodeId>& neighbours)
   return lenders;
 }
 
-ReadyModels::Source Peers::source_of_model(const StreamRecord& record) {
+ReadyModels::Source Peers::source_of_named_model(const StreamRecord& program, const std::string& id,
+                                                 const StreamRecord* side) {
+  return source_of(side ? *side : program, {.stream = side ? side->id : 0, .named = id});
+}
+
+ReadyModels::Source Peers::source_of(const StreamRecord& record, const wire::GetModel& request) {
   std::vector<NodeId> ids;
   for (const auto& [id, member] : members_) {
     // Generators bring a job's models, so at its start every node would ask every other in vain.
@@ -139,7 +144,7 @@ ReadyModels::Source Peers::source_of_model(const StreamRecord& record) {
   std::vector<ModelSearch::Holder> holders;
   holders.reserve(ids.size());
   for (const NodeId id : ids) holders.push_back({members_.at(id).address(), {cluster_name_, id, self_}});
-  return std::bind_front(&ModelSearch::fetch, &search_, record.id, std::move(holders));
+  return std::bind_front(&ModelSearch::fetch, &search_, request, std::move(holders));
 }
 
 }  // namespace seamgrid

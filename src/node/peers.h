@@ -43,7 +43,10 @@ class Peers {
   /// The few of its neighbours whose spare units this one may use.
   std::vector<LenderAddress> lenders(const std::vector<NodeId>& neighbours) const;
   /// Fetches a stream's model from whichever node has it.
-  ReadyModels::Source source_of_model(const StreamRecord& stream);
+  ReadyModels::Source source_of_model(const StreamRecord& stream) { return source_of(stream, {stream.id}); }
+  /// The same for a model that a program's batches name. Its side stream may have gone.
+  ReadyModels::Source source_of_named_model(const StreamRecord& program, const std::string& id,
+                                            const StreamRecord* side);
 
  private:
   struct Link {
@@ -60,6 +63,7 @@ class Peers {
     std::function<void(const wire::Relayed&)> on_reply;
   };
 
+  ReadyModels::Source source_of(const StreamRecord& record, const wire::GetModel& request);
   bool may_be_lively(NodeId node) const;
   std::string own_address() const;
   template <class Message>

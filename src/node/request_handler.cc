@@ -155,7 +155,12 @@ struct RequestHandler {
   }
 
   void operator()(const wire::GetModel& request) const {
-    with_model(request.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
+    if (request.named.empty()) return with_model(request.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
+    if (caller.role != Caller::Role::kNode) throw Error("only a node may ask for a model by its name");
+    check_model_id(request.named);
+    parts.models.read(request.named, [reply = reply](const std::optional<Blob>& bytes) {
+      bytes ? reply({.model = *bytes}) : reply({.outcome = Outcome::kLacksModel});
+    });
   }
 
   void operator()(const wire::GetCpuTime&) const { reply({.cpu_seconds = parts.cpu_seconds()}); }

@@ -134,7 +134,10 @@ struct HasModel {
 struct GetModel {
   StreamId stream = 0;
   bool in_pieces = true;  ///< Models always come so. Only the first release's nodes read this.
-  SG_FIELDS(stream, in_pieces)
+  /// A node may ask for one that a batch names (rounds/named_model.h). Earlier releases go by `stream`, so that
+  /// is a side stream with this model, or 0.
+  std::string named;
+  SG_FIELDS(stream, in_pieces, named)
 };
 
 struct GetCpuTime {

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "base/error.h"
+#include "rounds/notes.h"
+
 namespace seamgrid {
 namespace {
 
@@ -18,6 +21,14 @@ std::string side_stream_name(std::string_view stream, uint32_t side) {
   return fmt::format("{}#noise-{}", stream, side);
 }
 
+std::optional<std::string> stream_beside(std::string_view side_stream) {
+  const std::string_view stream = side_stream.substr(0, side_stream.rfind('#'));
+  for (uint32_t side = 0; side < kSideStreams && stream.size() != side_stream.size(); side++) {
+    if (side_stream_name(stream, side) == side_stream) return std::string(stream);
+  }
+  return std::nullopt;
+}
+
 Bytes note_of(const NamedModel& named) {
   const std::string text = fmt::format("{}{}{}", kPrefix, named.side, named.id);
   return {text.begin(), text.end()};
@@ -28,6 +39,19 @@ std::optional<NamedModel> named_model(ByteView note) {
   if (!text.starts_with(kPrefix) || text == kPrefix) return std::nullopt;
   return NamedModel{(text[kPrefix.size()] - '0') % kSideStreams,
                     std::string(text.substr(kPrefix.size() + 1))};
+}
+
+std::optional<NamedModel> named_model(const RoundBatch& batch) {
+  if (batch.extent.rounds == 0) return std::nullopt;
+  std::vector<Blob> notes;
+  try {
+    find_notes(batch.defects, notes);
+  } catch (const Error&) {  // The windows with the damage will fail.
+  }
+  for (const Blob& note : notes) {
+    if (std::optional<NamedModel> named = named_model(note.view())) return named;
+  }
+  return std::nullopt;
 }
 
 bool has_same_edges(const Model& model, const Model& other) {

@@ -204,6 +204,70 @@ class CatalogClient::Supply final : public Retrying<std::monostate> {
   const wire::PutModel model_;
 };
 
+class CatalogClient::Spread {
+ public:
+  Spread(CatalogClient& client, const StreamRecord& program, const StreamRecord& side, Blob model,
+         Timeout timeout, Callback<std::monostate> done)
+      : client_(client),
+        replicas_(program.replicas),
+        side_(side.id),
+        model_{side.model_id, std::move(model)},
+        timeout_(timeout),
+        done_(std::move(done)),
+        timer_(client.loop_.make_timer([this] { advance(); })) {
+    timer_->set(client.loop_.now());
+  }
+
+ private:
+  void advance() {
+    const Time now = client_.loop_.now();
+    if (2 * holders_.size() > replicas_.size()) return finish({});
+    if (now >= timeout_.deadline)
+      return finish(std::make_exception_ptr(Unavailable(
+          "no majority of the stream's replicas takes its new noise{}", client_.links_.troubles())));
+    for (const NodeId node : replicas_) {
+      if (holders_.contains(node) || !busy_.insert(node).second) continue;
+      steps_[node] =
+          client_.requests_.ask_each({node}, wire::HasModel{side_}, now + timeout_.for_attempt(now),
+                                     [this, node](const Result<std::vector<Response>>& answers) {
+                                       on_answers(node, std::get<0>(answers));
+                                     });
+    }
+    timer_->set(now + kAfterFailedTransfer);
+  }
+
+  void on_answers(NodeId node, const std::vector<Response>& answers) {
+    const Outcome outcome = answers.empty() ? Outcome::kUnavailable : answers.front().answer.outcome;
+    if (outcome != Outcome::kLacksModel) return end_step(node, outcome);
+    steps_[node] = client_.upload(node, model_, timeout_, [this, node](const wire::Response& uploaded) {
+      end_step(node, uploaded.outcome);
+    });
+  }
+
+  void end_step(NodeId node, Outcome outcome) {
+    busy_.erase(node);
+    if (outcome != Outcome::kDone) return;
+    holders_.insert(node);
+    timer_->set(client_.loop_.now());
+  }
+
+  void finish(Result<std::monostate> result) {
+    steps_.clear();
+    std::exchange(done_, nullptr)(std::move(result));
+  }
+
+  CatalogClient& client_;
+  const std::vector<NodeId> replicas_;
+  const StreamId side_;
+  const wire::PutModel model_;
+  const Timeout timeout_;
+  Callback<std::monostate> done_;
+  const std::unique_ptr<Timer> timer_;
+  std::map<NodeId, Pending> steps_;
+  std::set<NodeId> busy_;
+  std::set<NodeId> holders_;
+};
+
 struct CatalogClient::Upload {
   Pending transfer;
   std::vector<std::weak_ptr<ModelTransfer::Done>> waiters;
@@ -220,6 +284,11 @@ Pending CatalogClient::download_model(const StreamRecord& stream, Timeout timeou
 Pending CatalogClient::supply_model(const StreamRecord& stream, Blob model, Timeout timeout,
                                     Callback<std::monostate> done) {
   return std::make_shared<Supply>(*this, stream, std::move(model), timeout, std::move(done));
+}
+
+Pending CatalogClient::spread_model(const StreamRecord& program, const StreamRecord& side, Blob model,
+                                    Timeout timeout, Callback<std::monostate> done) {
+  return std::make_shared<Spread>(*this, program, side, std::move(model), timeout, std::move(done));
 }
 
 Pending CatalogClient::upload(NodeId node, const wire::PutModel& model, const Timeout& timeout,

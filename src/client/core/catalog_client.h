@@ -19,11 +19,15 @@ class CatalogClient {
   /// Sees that some node has the model of a stream that exists.
   Pending supply_model(const StreamRecord& stream, Blob model, Timeout timeout,
                        Callback<std::monostate> done);
+  /// Sees that a majority of a program's replicas have saved the model of its side stream.
+  Pending spread_model(const StreamRecord& program, const StreamRecord& side, Blob model, Timeout timeout,
+                       Callback<std::monostate> done);
 
  private:
   class Creation;
   class Download;
   class Supply;
+  class Spread;
   struct Upload;
 
   /// Streams that want the same model on the same node share one transfer.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "log/replication/extend.h"
+#include "rounds/named_model.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -59,6 +60,17 @@ struct Voter {
     return {std::move(reply)};
   }
 
+  bool has_model_of(const Entry& entry) const {
+    const std::optional<NamedModel> named = named_model(entry.batch);
+    return !named || host.has_named_model(replica.id, named->id);
+  }
+
+  std::optional<Refused> refusal_of(const Entry& entry) const {
+    if (store.backlogged()) return slow_disk();
+    if (has_model_of(entry)) return host.admit(replica.id, entry.batch);
+    return Refused{.bound = "the new noise, which the nodes lack; set it again if this lasts", .retry_after_ms = 50};
+  }
+
   Vote operator()(const Append& append) const {
     Votes& votes = replica.votes;
     if (auto denial = promise(votes.promised, votes.accepted, append.epoch)) return *denial;
@@ -68,11 +80,14 @@ struct Voter {
     Appended reply{append.epoch, append.pass};
     const auto admit = [&](const Entry& entry) {
       if (entry.batch.extent.rounds == 0) return true;
-      reply.refused = store.backlogged() ? slow_disk() : host.admit(replica.id, entry.batch);
+      reply.refused = refusal_of(entry);
       if (reply.refused) reply.refused->first_round = entry.batch.extent.first.round;
       return !reply.refused;
     };
-    const auto trust = [&](uint64_t bytes) { return host.take_on_trust(replica.id, bytes); };
+    const auto trust = [&](uint64_t bytes) {
+      return std::ranges::all_of(append.entries, std::bind_front(&Voter::has_model_of, this)) &&
+             host.take_on_trust(replica.id, bytes);
+    };
     // The tail may have been acknowledged, and then lost by the disks that the stream resumed from.
     bool must_rejoin = false;
     const auto may_truncate = [&] {
@@ -100,6 +115,8 @@ struct Voter {
     if (!reply.missing && !reply.refused) reply.full = lack_of_room(store, host, replica.id);
     if (reply.full) reply.full->first_round = replica.checkpoint_at(replica.end()).position().round;
     const bool needs_repair = reply.missing && reply.held < append.oldest;
+    // Entries that it copied from a peer may have come before their models.
+    if (reply.counts && reply.held != 0 && !has_all_models(host, replica)) return {.needs_repair = needs_repair};
     return {std::move(reply), needs_repair};
   }
 
@@ -157,6 +174,12 @@ struct Voter {
 
 std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId stream) {
   return store.backlogged() ? slow_disk() : host.lack_of_room(stream);
+}
+
+bool has_all_models(const Host& host, const Replica& replica) {
+  return host.has_model(replica.id) && std::ranges::all_of(replica.named_models(), [&](const std::string& id) {
+    return host.has_named_model(replica.id, id);
+  });
 }
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {

@@ -15,6 +15,8 @@ struct Vote {
 
 /// Why a replica would refuse any new batch just now.
 std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId stream);
+/// Whether the node has saved every model that decodes the replica's entries.
+bool has_all_models(const Host& host, const Replica& replica);
 
 /// A voting replica's answer to a writer or a cursor writer that has the same placement.
 /// Invariant: no request lowers a promise, the cursor's version or the commit point, and the only epoch that

@@ -44,6 +44,7 @@ class Node final : public Host {
   std::optional<Refused> lack_of_room(StreamId stream) override;
   bool take_on_trust(StreamId stream, uint64_t bytes) override;
   bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
+  bool has_named_model(StreamId /*stream*/, const std::string& id) const override { return named_models.contains(id); }
   uint64_t journal_room() const override { return disk_room; }
   Time last_delivery(ClientId /*client*/) const override { return other_traffic(); }
   bool turns_clients_away() const override { return is_shut; }
@@ -61,6 +62,7 @@ class Node final : public Host {
   uint64_t link_bytes_per_s = 0;  ///< To each peer, in order. 0 for no limit.
   uint64_t bytes_to_peers = 0;    ///< Counted only under that limit.
   bool lacks_models = false;
+  std::set<std::string> named_models;
   bool is_shut = false;       ///< To clients, whom the test must cut off too.
   bool reads = true;          ///< Now and then, every stream that it has.
   ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.

@@ -36,7 +36,8 @@ struct StateRecord {
   Index commit = 0;
   Mark end;
   Blob label;
-  SG_FIELDS(stream, votes, lost, start, commit, end, label)
+  ModelRuns model_runs;
+  SG_FIELDS(stream, votes, lost, start, commit, end, label, model_runs)
 };
 
 struct DropRecord {

@@ -135,6 +135,7 @@ class Replayer {
     Replica& replica = result_.replicas.try_emplace(id, id, state.start).first->second;
     replica.votes = state.votes;
     replica.label = state.label;
+    replica.model_runs = state.model_runs;
     replica.standing = state.lost ? Standing::kLost : Standing::kRestarted;
     replica.state_segment = pieces.state_segment;
     // With a frame missing, an entry may be one that the frame replaced; only its running hash can tell.

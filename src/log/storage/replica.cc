@@ -2,8 +2,18 @@
 
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "rounds/named_model.h"
 
 namespace seamgrid::roundlog {
+namespace {
+
+/// The last that starts at or before this index, or else the first.
+ModelRuns::const_iterator run_at(const ModelRuns& runs, Index index) {
+  const auto next = runs.upper_bound(index);
+  return next != runs.begin() ? std::prev(next) : next;
+}
+
+}  // namespace
 
 Checkpoint Replica::checkpoint_at(Index index) const {
   if (index == end()) return end_;
@@ -70,6 +80,14 @@ Mark Replica::mark_covering(Round rounds) const {
   return mark_at(rounds == start_.position().round ? first() : index_of(rounds - 1) + 1);
 }
 
+std::set<std::string> Replica::named_models() const {
+  std::set<std::string> ids;
+  for (auto run = run_at(model_runs, first()); run != model_runs.end(); ++run) {
+    if (std::max(run->first, first()) < end() && !run->second.empty()) ids.insert(run->second);
+  }
+  return ids;
+}
+
 Summary Replica::summary() const {
   return {.placement = votes.placement,
           .standing = is_left_out ? Standing::kLost : standing,
@@ -103,6 +121,15 @@ void Replica::push(Slot slot) {
   slot.cost_through = cost_before_end_ += slot.location.size + kEntryOverhead;
   end_ = {{end() + 1, slot.hash}, slot.extent, slot.closes};
   slots_.push_back(std::move(slot));
+}
+
+bool Replica::note_model_of(const RoundBatch& batch) {
+  const std::string named = named_model(batch).value_or(NamedModel{}).id;
+  const auto run = run_at(model_runs, end() - 1);
+  if (run != model_runs.end() && run->first < end() ? run->second == named : named.empty()) return false;
+  model_runs[end() - 1] = named;
+  model_runs.erase(model_runs.begin(), run_at(model_runs, first()));
+  return true;
 }
 
 void Replica::commit_to(Index index) {

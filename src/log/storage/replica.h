@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/clock.h"
 #include "log/disk.h"
@@ -49,6 +50,10 @@ struct Votes {
   }
 };
 
+/// The id of the model (rounds/named_model.h) that the entries from each index on name, or an empty one. Those
+/// past a log's end stay, for its stranded entries.
+using ModelRuns = std::map<Index, std::string>;
+
 /// One entry of a replica. Only its payload is ever dropped from memory.
 struct Slot {
   Extent extent;
@@ -79,6 +84,7 @@ class Replica {
   const StreamId id;
   Votes votes;
   Blob label;  ///< See `Host::label_of`.
+  ModelRuns model_runs;
   Standing standing = Standing::kLost;
   /// The catalog has placed the stream elsewhere. Its summary then says that it is lost, so it has no say.
   bool is_left_out = false;
@@ -166,6 +172,8 @@ class Replica {
   Index index_of(Round round) const;
   /// The first committed mark with so many rounds before it, or else the empty log's.
   Mark mark_covering(Round rounds) const;
+  /// The ids of those that its entries name.
+  std::set<std::string> named_models() const;
   /// Without the cursor.
   Summary summary() const;
   Summary full_summary() const;
@@ -174,6 +182,8 @@ class Replica {
   void prefetch_for_append() const;
 
   void push(Slot slot);
+  /// For the batch that was pushed last. False if `model_runs` needn't be saved again.
+  bool note_model_of(const RoundBatch& batch);
   void commit_to(Index index);
   void truncate(Index new_end);
   /// Drops the committed entries that `votes.released` no longer needs.

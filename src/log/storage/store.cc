@@ -77,7 +77,7 @@ Location Store::add(Replica& replica, const Record& record, const Blob& payload)
 void Store::save_state(Replica& replica) {
   StateRecord record{replica.id,      replica.votes,    replica.standing == Standing::kLost,
                      replica.start(), replica.commit(), replica.mark_at(replica.end()),
-                     replica.label};
+                     replica.label, replica.model_runs};
   if (const auto found = stranded_.find(replica.id); found != stranded_.end()) {
     const auto& [index, last] = *found->second.rbegin();  // So that the next start finds them again.
     if (index >= replica.end())
@@ -97,6 +97,7 @@ void Store::append(Replica& replica, const Entry& entry, const Mark& mark, Index
                 .payload = payload});
   replica.commit_to(commit);
   rewrite(replica, mark.index - 1, payload);
+  if (replica.note_model_of(entry.batch)) save_state(replica);
   cache({replica.id, mark.index - 1, entry.cost()});
   held_bytes_ += entry.cost();
   rounds_saved_ += entry.batch.extent.rounds;
