@@ -22,6 +22,8 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
+bool is_copy(const Replica& replica) { return replica.votes.misgiving == Misgiving::kCopy || replica.resumed_as_copy; }
+
 /// Of two histories, the one with more committed entries goes on.
 bool outlasts(const Summary& one, const Summary& other) {
   return std::tie(one.commit.index, one.commit.hash) > std::tie(other.commit.index, other.commit.hash);
@@ -133,6 +135,7 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
+  response.is_copy = is_copy(*replica);
   response.known_old = store_.node().known_old;
   response.found_old_at = store_.node().found_old_at;
   for (const NodeId node : replica->votes.placement.members()) {
@@ -172,17 +175,18 @@ Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) cons
            (unanswered != attempt.unanswered.end() && unanswered->second >= kMostUnanswered);
   };
   Tally tally;
-  const auto count = [&](const Summary& summary) {
+  const auto count = [&](const Summary& summary, bool was_copied) {
     tally.answered++;
+    tally.copies += was_copied ? 1 : 0;
     tally.voters += summary.standing == Standing::kVoter ? 1 : 0;
     tally.whole += summary.standing != Standing::kLost ? 1 : 0;
     tally.all_blank &= is_blank(summary);
   };
   for (const NodeId node : replica.votes.placement.replicas) {
     if (node == options_.self) {
-      count(replica.full_summary());
+      count(replica.full_summary(), is_copy(replica));
     } else if (const auto given = attempt.responses.find(node); given != attempt.responses.end()) {
-      count(given->second.summary);
+      count(given->second.summary, given->second.is_copy);
     } else {
       tally.rest_are_absent &= is_absent(node);
     }
@@ -205,14 +209,23 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   const Tally found = tally(replica, attempt);
   if (attempt.forked) return found.answered == replicas && attempt.accepts_losses;
   if (found.voters >= meeting_every_majority(replicas)) return true;
-  // No better evidence can be had, as after a power loss everywhere, and a majority says so itself.
-  if (replica.standing == Standing::kRestarted && found.whole >= meeting_every_majority(replicas) &&
-      2 * found.answered > replicas && found.rest_are_absent) {
-    return true;
-  }
+  if (has_heard_all_it_can(replica, found) && (attempt.accepts_losses || !needs_the_rest(replica, found))) return true;
   // A stream that was opened before its replicas had ever read the catalog is empty on all of them.
   const bool is_new = found.all_blank && !store_.node().has_lost_data;
   return found.answered == replicas && (is_new || attempt.accepts_losses);
+}
+
+bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
+  const size_t replicas = replica.votes.placement.replicas.size();
+  return replica.standing == Standing::kRestarted && found.whole >= meeting_every_majority(replicas) &&
+      2 * found.answered > replicas && found.rest_are_absent;
+}
+
+bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
+  const size_t replicas = replica.votes.placement.replicas.size();
+  if (replica.votes.misgiving == Misgiving::kLastWrite) return found.answered < replicas;
+  // Whoever puts back a majority means the stream to go on from there.
+  return replica.votes.misgiving == Misgiving::kCopy && found.whole < replicas && 2 * found.copies <= replicas;
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -429,7 +442,7 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     const size_t replicas = replica.votes.placement.replicas.size();
     const Tally found = tally(replica, attempt);
     const size_t lost = found.answered - found.whole;
-    const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas);
+    const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas) || (has_heard_all_it_can(replica, found) && needs_the_rest(replica, found));
     if (attempt.is_at_odds || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
   }
   return streams;
@@ -558,6 +571,8 @@ void Rejoin::advance(Replica& replica) {
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   votes.resumption = resumption_after(replica, attempt);
+  replica.resumed_as_copy = !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
+  votes.misgiving = Misgiving::kNone;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

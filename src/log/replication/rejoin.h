@@ -50,7 +50,7 @@ class Rejoin {
   /// A quorum has said that it has no cursor as far as the one for which rounds were released.
   void on_cursor_lost(Replica& replica);
 
-  /// The streams that wait although their replicas answer, since too few of those are whole, or they
+  /// The streams that wait although their replicas answer, since too few of those are surely whole, or they
   /// disagree.
   std::vector<StreamId> streams_in_doubt() const;
   /// The nodes whose answers some replica lacks and can't do without, each with one such stream.
@@ -93,6 +93,7 @@ class Rejoin {
     size_t answered = 0;
     size_t whole = 0;
     size_t voters = 0;
+    size_t copies = 0;  ///< See `RecoveryResponse::is_copy`.
     bool all_blank = true;
     bool rest_are_absent = true;
   };
@@ -109,6 +110,10 @@ class Rejoin {
   bool can_be_spared(const Replica& replica) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
+  /// Whether no better evidence can be had, as after a power loss everywhere, and a majority says so itself.
+  static bool has_heard_all_it_can(const Replica& replica, const Tally& found);
+  /// Whether its `Misgiving` is one that only the other replicas, or an operator, can settle.
+  static bool needs_the_rest(const Replica& replica, const Tally& found);
   bool has_enough_voters(const Replica& replica, const Attempt& attempt) const;
   /// Whether it is lost, and goes on from what voters say.
   bool defers_to_voters(const Replica& replica, const Attempt& attempt) const;

@@ -44,7 +44,9 @@ class Node final : public Host {
   std::optional<Refused> lack_of_room(StreamId stream) override;
   bool take_on_trust(StreamId stream, uint64_t bytes) override;
   bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
-  bool has_named_model(StreamId /*stream*/, const std::string& id) const override { return named_models.contains(id); }
+  bool has_named_model(StreamId /*stream*/, const std::string& id) const override {
+    return named_models.contains(id);
+  }
   uint64_t journal_room() const override { return disk_room; }
   Time last_delivery(ClientId /*client*/) const override { return other_traffic(); }
   bool turns_clients_away() const override { return is_shut; }
@@ -74,6 +76,7 @@ class Node final : public Host {
   /// Whether it notes its stamp beside the journal, where a test that replaces `platter` leaves it be.
   bool notes_stamp = false;
   bool hears_resumptions = true;  ///< False as in an earlier release.
+  bool disk_is_copy = false;      ///< Set it while the node is down.
   bool disk_is_full = false;      ///< From its next start.
 
  private:

@@ -22,6 +22,8 @@ class SimulatedDisk final : public Disk {
   void write(const Location& location, Fill fill, std::function<void(std::string)> done) override;
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
+  bool is_copy() const override { return was_copied; }
+  void mark_as_original() override { was_copied = false; }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
   void remove(uint64_t segment) override;
@@ -33,6 +35,7 @@ class SimulatedDisk final : public Disk {
   Time stalled_until;
   Time unreadable_until;  ///< Reads fail, or give wrong bytes.
   Duration slowness{};    ///< Added to each write.
+  bool was_copied = false;
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.
 

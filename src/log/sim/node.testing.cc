@@ -86,6 +86,7 @@ void Node::start() {
     if (run_ == started) run(action);
   });
   disk->reports_before_sync = cluster_.options.bug == Bug::kAcknowledgeBeforeSync;
+  disk->was_copied = disk_is_copy;
   if (disk_is_full) disk->stalled_until = Time::max();
   ServiceOptions options = cluster_.options.service;
   options.self = id_;
@@ -102,6 +103,7 @@ void Node::start() {
 void Node::crash() {
   if (!is_up()) return;
   disk->lose_power();
+  disk_is_copy = disk->was_copied;
   service.reset();
   disk.reset();
   readers_.clear();

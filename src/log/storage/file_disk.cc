@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/thread_rank.h"
+#include "log/storage/birth_mark.h"
 #include "log/storage/segment_files.h"
 
 namespace seamgrid::roundlog {
@@ -30,7 +31,7 @@ constexpr size_t kMostBadBlocks = 64;
 class FileDisk final : public Disk {
  public:
   FileDisk(Path directory, Post post, bool has_copies)
-      : post_(std::move(post)), has_copies_(has_copies), files_(std::move(directory), *closing_) {
+      : post_(std::move(post)), has_copies_(has_copies), birth_mark_(directory / "birth"), files_(std::move(directory), *closing_) {
     asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
       set_thread_rank(ThreadRank::kAnswers);
@@ -64,6 +65,18 @@ class FileDisk final : public Disk {
   }
 
   std::vector<Location> bad_blocks() const override { return bad_blocks_; }
+
+  bool is_copy() const override { return is_copied_birth_mark(birth_mark_); }
+
+  void mark_as_original() override {
+    asio::post(remover_, [this] {
+      try {
+        write_birth_mark(birth_mark_);
+      } catch (const Error& error) {
+        spdlog::warn("{}", error.what());
+      }
+    });
+  }
 
   void set_aside() override { files_.set_aside(); }
 
@@ -164,6 +177,7 @@ class FileDisk final : public Disk {
 
   const Post post_;
   const bool has_copies_;
+  const Path birth_mark_;
   std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   SegmentFiles files_;

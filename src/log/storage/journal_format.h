@@ -65,8 +65,9 @@ struct NodeRecord {
   GivenUp given_up;
   uint64_t found_old_at = 0;  ///< See `Hello`.
   std::vector<Doubt> doubts;  ///< No more than `GivenUp::kMostListed`.
+  bool is_copy = false;  ///< See `Disk::is_copy`. It lasts until every stream in the catalog has a state.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
-            known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts)
+            known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts, is_copy)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

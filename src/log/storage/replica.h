@@ -10,6 +10,13 @@
 
 namespace seamgrid::roundlog {
 
+/// Why a disk that seems whole may yet lack some of a replica's votes.
+enum class Misgiving : uint8_t {
+  kNone,
+  kLastWrite,  ///< It was torn, or else damaged after it was synced.
+  kCopy,       ///< Of any age. See `Disk::is_copy`.
+};
+
 /// What a replica has promised and learned, apart from its entries.
 struct Votes {
   Placement placement;
@@ -39,8 +46,10 @@ struct Votes {
   std::map<uint64_t, Index> committed_under;
   /// Set while `released` may be another history's. Only the rounds before this are discarded meanwhile.
   std::optional<Round> kept_from;
+  /// It lasts until the replica has won back its vote.
+  Misgiving misgiving = Misgiving::kNone;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
-            resumption, gone_back, earlier_replicas, committed_under, kept_from)
+            resumption, gone_back, earlier_replicas, committed_under, kept_from, misgiving)
 
   Votes without_claims() const {
     return {.placement = placement,
@@ -92,6 +101,7 @@ class Replica {
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;
+  bool resumed_as_copy = false;  ///< In this run, with a majority of such.
   /// An operator has let its peers go on from old disks, and its log hasn't been seen to be theirs since.
   bool awaits_outcome = false;
   /// The latest resumption of which a peer has told, and the log's end when it first did.

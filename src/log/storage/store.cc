@@ -16,13 +16,19 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       stranded_(std::move(replayed.stranded)),
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
+  if (journal_.synced_frame() != 0 && disk.is_copy()) {
+    spdlog::info("the journal's files are copies, so its streams wait until their other replicas can confirm them");
+    node_.is_copy = true;
+  }
   for (auto& [id, replica] : replicas_) {
     index_.emplace(id, &replica);
     held_bytes_ += replica.cost_from(replica.first());
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       cache({id, index, replica.slot(index).entry().cost()});
     }
-    if (replica.standing == Standing::kLost) save_state(replica);
+    const Misgiving misgiving = node_.is_copy ? Misgiving::kCopy : replayed.in_bad_last_frame.contains(id) ? Misgiving::kLastWrite : Misgiving::kNone;
+    replica.votes.misgiving = std::max(replica.votes.misgiving, misgiving);
+    if (replica.standing == Standing::kLost || misgiving != Misgiving::kNone) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
@@ -37,6 +43,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     }
     distrust();
   }
+  if (node_.is_copy) save_node();
+  journal_.when_synced(node_.is_copy ? journal_.open_frame() : 0, [this] { disk_.mark_as_original(); });
 }
 
 void Store::prefetch(std::span<const StreamId> streams) const {
@@ -52,6 +60,7 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   index_.emplace(stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
+  if (node_.is_copy && standing != Standing::kVoter) replica.votes.misgiving = Misgiving::kCopy;
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);

@@ -1,0 +1,96 @@
+// Disks that seem whole and may not be, while the only other holder of some rounds is away.
+
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+class Misgivings : public Scenario {
+ protected:
+  Misgivings() { EXPECT_TRUE(append(7) && levels()); }
+
+  void put_back(NodeId node, const Platter& copy) {
+    nodes[node].crash();
+    nodes[node].disk_is_copy = true;
+    restart_with(node, copy);
+  }
+
+  /// Nodes 0 and 1 acknowledge seven more rounds. Then node 0 is put back, and only node 2 is beside it.
+  void put_back_beside_absent_peer() {
+    nodes[2].crash();
+    const Platter copy = nodes[0].platter;
+    ASSERT_TRUE(append(7));
+    producer.reset();
+    nodes[1].crash();
+    world.run_for(100ms);
+    put_back(0, copy);
+    nodes[2].start();
+  }
+
+  void expect_to_wait_for_node_1() {
+    EXPECT_EQ(reopen(), std::nullopt);
+    restart(0);
+    EXPECT_EQ(reopen(), std::nullopt);
+    EXPECT_TRUE(nodes[0].service->status().awaited.contains(1));
+    nodes[1].start();
+    EXPECT_EQ(reopen(), 14);
+    EXPECT_TRUE(levels());
+
+    for (Node& node : nodes) node.crash();
+    for (const NodeId node : {0, 2}) nodes[node].start();
+    EXPECT_EQ(reopen(), 14) << "a disk that was confirmed needs no more than any other";
+  }
+};
+
+TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
+  put_back_beside_absent_peer();
+  expect_to_wait_for_node_1();
+}
+
+TEST_F(Misgivings, ACopyFromBeforeTheStreamWaitsToo) {
+  const Platter copy = nodes[0].platter;
+  nodes[2].crash();
+  stream = cluster.create_stream({0, 1, 2});
+  ASSERT_TRUE(reopen() && append(14));
+  producer.reset();
+  nodes[1].crash();
+  world.run_for(100ms);
+  put_back(0, copy);
+  nodes[2].start();
+  expect_to_wait_for_node_1();
+}
+
+TEST_F(Misgivings, AnOperatorEndsTheWait) {
+  put_back_beside_absent_peer();
+  world.run_for(10s);
+  EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
+  for (Node& node : nodes) node.reads = false, node.reread();
+  cluster.checkers[stream] = {};
+  accept_losses();
+  EXPECT_EQ(reopen(), 7);
+}
+
+TEST_F(Misgivings, AMajorityOfCopiesResumes) {
+  for (Node& node : nodes) node.crash();
+  for (const NodeId node : {0, 2}) put_back(node, nodes[node].platter);
+  EXPECT_EQ(reopen(), 7);
+}
+
+TEST_F(Misgivings, ABadBatchInTheLastWriteWaitsForItsOtherHolder) {
+  nodes[2].crash();
+  ASSERT_FALSE(producer->offer(7));
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  producer.reset();
+  for (Node& node : nodes) node.crash();
+  // The journal ends with the batch's frame, as if no later write had been synced.
+  const Location batch = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(7).location;
+  Bytes& segment = nodes[0].platter.at(batch.segment);
+  segment.resize((batch.offset / kDiskBlock + 1) * kDiskBlock);
+  segment[batch.offset] ^= 4;
+  world.run_for(100ms);
+  for (const NodeId node : {0, 2}) nodes[node].start();
+  expect_to_wait_for_node_1();
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim
