@@ -339,6 +339,16 @@ void Service::remove(StreamId stream) {
   state_->end_turn();
 }
 
+void Service::give_up(StreamId stream) {
+  if (const Replica* const replica = state_->find(stream); replica != nullptr && replica->end() != 0)
+    state_->store.give_up(*replica);
+  remove(stream);
+}
+
+bool Service::is_unchecked(StreamId stream) const {
+  return state_->find(stream)->is_unchecked(state_->cluster.recovered_until);
+}
+
 void Service::settle_in() {
   if (state_->is_at_home()) return;
   SG_CHECK(state_->cluster.identity != 0);

@@ -179,6 +179,10 @@ class Service {
   void place(StreamId stream, const Placement& placement);
   /// Discards a deleted stream.
   void remove(StreamId stream);
+  /// The same, but any rounds are set aside and listed in `ServiceStatus::given_up`.
+  void give_up(StreamId stream);
+  /// Whether its copy, which must exist, has rounds that no other replica has confirmed since the last recovery.
+  bool is_unchecked(StreamId stream) const;
   /// A catalog that was just read says that this node has never served. Without that, an empty journal counts
   /// as a lost one. Once `on_saved` is called, the catalog must stop saying so, before `catalog_is_current`.
   void begin_as_new(std::function<void()> on_saved);

@@ -259,10 +259,22 @@ class Node::State final : roundlog::Host {
     }
     // A recovery may have missed a stream's move, and so leave its record as it was.
     const bool is_recovered = std::exchange(recovery_base_, catalog.lineage.base) != catalog.lineage.base;
+    const auto [revision, origin] = std::exchange(followed_, {catalog.revision, catalog.lineage.origin_of(catalog.revision)});
+    const bool has_parted = catalog.lineage.has_parted(revision, origin);
+    if (is_recovered || has_parted) give_up_deleted_streams(has_parted);
     for (const StreamId id : is_recovered ? all_streams() : std::vector<StreamId>{}) follow_catalog(id);
     for (const StreamId id : changed) follow_catalog(id);
     program_models_.on_catalog(changed);
     for_sessions(&Session::retry_parked);
+  }
+
+  /// A catalog that replaces the last may have deletions that a restore undid, of streams that have gone on since.
+  void give_up_deleted_streams(bool has_parted) {
+    for (const StreamId id : log_.streams()) {
+      const StreamRecord record = record_in_journal(id);
+      if (control_.catalog().deleted(record) && !record.temporary && (has_parted || log_.is_unchecked(id)))
+        log_.give_up(id);
+    }
   }
 
   void choose_neighbours() {
@@ -524,6 +536,7 @@ class Node::State final : roundlog::Host {
   uint64_t journal_room_ = UINT64_MAX;
   bool is_at_reserve_ = false;
   uint64_t recovery_base_ = 0;
+  std::pair<uint64_t, uint64_t> followed_;  // The last catalog's revision, and its origin.
   std::optional<uint64_t> first_revision_;  // That this run read from the cluster.
   bool saved_as_new_ = false;
   std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
