@@ -95,10 +95,12 @@ struct NodeReport {
   bool is_slow = false;
   /// The most CPU time that a turn of its loop has taken in the last 15 s.
   uint64_t longest_turn_us = 0;
+  /// Of `streams_catching_up`, those that only wait to hear a majority of their replicas.
+  uint32_t streams_without_quorum = 0;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
             jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes,
-            lacked_results, is_slow, longest_turn_us)
+            lacked_results, is_slow, longest_turn_us, streams_without_quorum)
 };
 
 }  // namespace seamgrid

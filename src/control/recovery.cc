@@ -87,7 +87,8 @@ bool is_past_doubt(const ClusterStatus& status) {
          count_nodes(status, [](const NodeStatus& node) {
            const NodeReport& report = node.report;
            return !node.etcd.failing &&
-                  (!node.settled || report.streams_catching_up > report.streams_in_doubt.size());
+                  (!node.settled || report.streams_catching_up >
+                                        report.streams_in_doubt.size() + report.streams_without_quorum);
          }) == 0;
 }
 
@@ -482,6 +483,9 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
     const bool has_given_up = note_given_up(now, report);
     if (doubts.empty() && !has_given_up) {
+      for (auto& [id, node] : now.nodes) {  // No waiting brings absent replicas back.
+        if (node.reply) node.reply->report.streams_catching_up -= node.reply->report.streams_without_quorum;
+      }
       // A full disk may hold up its own node for good, but not the cluster.
       const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
       return size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=

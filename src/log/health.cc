@@ -31,16 +31,19 @@ void Health::look_at_disk() {
   }
 }
 
-uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
-                                     std::span<const StreamId> streams) const {
-  const auto is_heard = [&](NodeId node) { return !peers_.is_absent(node); };
-  // A node that is cut off from the others can't know what it lacks.
-  const bool is_cut_off = !is_majority(members, is_heard);
-  return std::ranges::count_if(streams, [&](StreamId stream) {
+CatchingUp Health::count_catching_up(std::span<const StreamId> streams) const {
+  CatchingUp count;
+  for (const StreamId stream : streams) {
     const Replica* const replica = store_.find(stream);
-    if (replica == nullptr || !replica->votes.placement.has(self_)) return false;
-    return is_catching_up(*replica) || (is_cut_off && !replica->votes.placement.has_quorum(is_heard));
-  });
+    if (replica == nullptr || !replica->votes.placement.has(self_)) continue;
+    if (is_catching_up(*replica)) {
+      count.streams++;
+    } else if (!replica->votes.placement.has_quorum([&](NodeId node) { return !peers_.is_absent(node); })) {
+      count.streams++;
+      count.without_quorum++;
+    }
+  }
+  return count;
 }
 
 bool Health::is_catching_up(const Replica& replica) const {

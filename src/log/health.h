@@ -14,7 +14,7 @@ class Health {
 
   /// Call it at each tick, and after each write.
   void look_at_disk();
-  uint32_t streams_catching_up(const std::vector<NodeId>& members, std::span<const StreamId> streams) const;
+  CatchingUp count_catching_up(std::span<const StreamId> streams) const;
   /// See `EntryCounts::saved`.
   Index saved_entries(const Replica& replica) const;
   /// Empty, or why the disk can't do its part.

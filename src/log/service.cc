@@ -495,15 +495,15 @@ bool Service::is_replaced(ReadPoint& point) const {
   return false;
 }
 
-uint32_t Service::count_catching_up(std::span<const StreamId> streams) const {
-  return state_->health.streams_catching_up(state_->cluster.members, streams);
+CatchingUp Service::count_catching_up(std::span<const StreamId> streams) const {
+  return state_->health.count_catching_up(streams);
 }
 
 uint64_t Service::journal_bytes() const { return state_->store.journal().bytes(); }
 
 ServiceStatus Service::status(std::span<const StreamId> counted) const {
   Store& store = state_->store;
-  const uint32_t catching_up = state_->placer.unplaced().size() + count_catching_up(counted);
+  const uint32_t catching_up = state_->placer.unplaced().size() + count_catching_up(counted).streams;
   std::vector<StreamId> in_doubt = state_->rejoin.streams_in_doubt();
   std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
   std::vector<StreamId> left_out = state_->left_out.streams();

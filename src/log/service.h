@@ -142,6 +142,12 @@ struct ReadPoint {
   std::optional<Mark> unconfirmed;  ///< After the last batch that was read, until that is committed.
 };
 
+struct CatchingUp {
+  uint32_t streams = 0;
+  /// Those of them that lack nothing known, but can't know, since they hear no quorum.
+  uint32_t without_quorum = 0;
+};
+
 struct ServiceStatus {
   /// Those of which it lacks the vote, rounds or model, or doesn't hear a quorum. A stream that was just
   /// opened gets a few seconds for its rounds and model.
@@ -181,7 +187,8 @@ class Service {
   void remove(StreamId stream);
   /// The same, but any rounds are set aside and listed in `ServiceStatus::given_up`.
   void give_up(StreamId stream);
-  /// Whether its copy, which must exist, has rounds that no other replica has confirmed since the last recovery.
+  /// Whether its copy, which must exist, has rounds that no other replica has confirmed since the last
+  /// recovery.
   bool is_unchecked(StreamId stream) const;
   /// A catalog that was just read says that this node has never served. Without that, an empty journal counts
   /// as a lost one. Once `on_saved` is called, the catalog must stop saying so, before `catalog_is_current`.
@@ -237,7 +244,7 @@ class Service {
   /// Of the streams that it has a copy of, only these count as catching up.
   ServiceStatus status(std::span<const StreamId> counted) const;
   /// Their part of `ServiceStatus::streams_catching_up`.
-  uint32_t count_catching_up(std::span<const StreamId> streams) const;
+  CatchingUp count_catching_up(std::span<const StreamId> streams) const;
   uint64_t journal_bytes() const;
 
   /// Of the nodes with which it exchanges heartbeats. Don't keep the reference.

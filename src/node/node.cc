@@ -144,7 +144,9 @@ class Node::State final : roundlog::Host {
 
   bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
 
-  bool has_named_model(StreamId stream, const std::string& id) const override { return program_models_.has(stream, id); }
+  bool has_named_model(StreamId stream, const std::string& id) const override {
+    return program_models_.has(stream, id);
+  }
 
   bool turns_clients_away() const override { return parts_.turns_clients_away(); }
 
@@ -259,7 +261,8 @@ class Node::State final : roundlog::Host {
     }
     // A recovery may have missed a stream's move, and so leave its record as it was.
     const bool is_recovered = std::exchange(recovery_base_, catalog.lineage.base) != catalog.lineage.base;
-    const auto [revision, origin] = std::exchange(followed_, {catalog.revision, catalog.lineage.origin_of(catalog.revision)});
+    const auto [revision, origin] =
+        std::exchange(followed_, {catalog.revision, catalog.lineage.origin_of(catalog.revision)});
     const bool has_parted = catalog.lineage.has_parted(revision, origin);
     if (is_recovered || has_parted) give_up_deleted_streams(has_parted);
     for (const StreamId id : is_recovered ? all_streams() : std::vector<StreamId>{}) follow_catalog(id);
@@ -268,7 +271,8 @@ class Node::State final : roundlog::Host {
     for_sessions(&Session::retry_parked);
   }
 
-  /// A catalog that replaces the last may have deletions that a restore undid, of streams that have gone on since.
+  /// A catalog that replaces the last may have deletions that a restore undid, of streams that have gone on
+  /// since.
   void give_up_deleted_streams(bool has_parted) {
     for (const StreamId id : log_.streams()) {
       const StreamRecord record = record_in_journal(id);
@@ -401,8 +405,7 @@ class Node::State final : roundlog::Host {
     walks_.start(log_.streams(), add, [this, needed] {
       needed->merge(streams_.model_ids());
       const bool knows_all = needed->erase("") == 0;
-      models_.clean(std::move(*needed), knows_all, now(),
-                    [this](const std::set<std::string>& lost) {
+      models_.clean(std::move(*needed), knows_all, now(), [this](const std::set<std::string>& lost) {
         streams_.on_models_lost(lost);
         program_models_.on_lost(lost);
       });
@@ -461,7 +464,9 @@ class Node::State final : roundlog::Host {
       if (is_named) named.push_back(id);
       if (!is_named || log_.catalog_missed_move(id)) report.unlisted_streams.push_back(record_in_journal(id));
     }
-    report.streams_catching_up += log_.count_catching_up(named);
+    const roundlog::CatchingUp catching_up = log_.count_catching_up(named);
+    report.streams_catching_up += catching_up.streams;
+    report.streams_without_quorum += catching_up.without_quorum;
     const size_t first = report.streams.size();
     streams_.add_to(report, ids);
     for (StreamReport& stream : std::span(report.streams).subspan(first)) {
