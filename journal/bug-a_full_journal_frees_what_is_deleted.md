@@ -12,5 +12,4 @@ has segments to free, and it makes them again before any other write. Spare segm
 **Cost:** 128 MiB of disk on each node that has been loaded, and one flag set at each step of reclaiming. Speed wasn't measured.
 
 **Left open:** Another program that takes the released room first can still hold the journal up. A batch that no disk can read
-pins its segment until its stream is deleted. A node measures the free space of its data directory, even if `journal` is another
-disk.
+pins its segment until its stream is deleted.

@@ -54,9 +54,11 @@ std::unique_ptr<Files> LocalMachine::open_models() {
 }
 
 std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
-  std::error_code error;
-  const uint64_t available = std::filesystem::space(options_.data_dir, error).available;
-  return error ? std::nullopt : std::optional(available);
+  try {  // The journal may be a disk of its own.
+    return std::min(space(options_.data_dir).available, space(options_.data_dir / "journal").available);
+  } catch (const std::filesystem::filesystem_error&) {
+    return std::nullopt;
+  }
 }
 
 std::unique_ptr<Decoders> LocalMachine::start_pool() {
