@@ -193,9 +193,11 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
   // One batch may fill the bound, and it stays until later rounds have completed its last window.
   const uint64_t excused =
       stream.holding.within_reserve && stream.holding.holds_read_rounds ? kMaxBatchBytes : 0;
-  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes + excused &&
-      !stream.holding.needs_more_rounds) {
-    return unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
+  const uint64_t counted = stream.holding.unread_bytes - std::min(stream.holding.unread_bytes, excused);
+  if (counted / (stream.holding.needs_more_rounds ? 2 : 1) >= limits_.stream.unread_bytes) {
+    BoundReached reached = unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
+    reached.is_hopeless = stream.holding.needs_more_rounds;
+    return reached;
   }
   // Two windows may outgrow their estimate, and must still be finished. But a client can say that it has
   // read rounds which it never lets go, so past the estimate this ends at twice the shared bounds.

@@ -34,6 +34,15 @@ TEST_F(AdmissionTest, NamesAStreamsOwnBounds) {
   EXPECT_GT(admission.judge(1, 1)->retry_after, Duration::zero());
 }
 
+TEST_F(AdmissionTest, AnUnfinishedWindowEndsAtTwiceItsStreamsBound) {
+  add(1, "ada", 0, 0);
+  admission.hold(1, {.unread_bytes = 1999, .needs_more_rounds = true});
+  EXPECT_EQ(bound(1), "");
+  admission.hold(1, {.unread_bytes = 2000, .needs_more_rounds = true});
+  ASSERT_EQ(bound(1), "unread_bytes of the stream (1000)");
+  EXPECT_TRUE(admission.judge(1, 1)->is_hopeless);
+}
+
 TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
   add(1, "ada", 0, 0);
   const auto bound_with = [&](Holding holding) {
