@@ -66,6 +66,7 @@ void Replacer::follow(const Catalog& catalog, const std::vector<StreamId>& chang
   if (catalog.members != members_ || catalog.version != version_) {
     std::tie(members_, version_) = std::tie(catalog.members, catalog.version);
     cells_ = Cells(catalog, replicas_);
+    least_crowding_.clear();
     for (const StreamId id : std::set(own_)) classify(catalog, id);
   }
   for (const StreamId id : changed) classify(catalog, id);
@@ -77,10 +78,18 @@ void Replacer::classify(const Catalog& catalog, StreamId id) {
   const StreamRecord* const stream = catalog.stream(id);
   if (stream == nullptr || std::ranges::count(stream->replicas, self_) == 0) return;
   own_.insert(id);
-  // One from before `replicas` was set may have more copies, and keeps them.
-  if (stream->replicas.size() == replicas_ &&
-      cells_.topology().of(stream->replicas) > cells_.least_crowding())
-    crowded_.insert(id);
+  // One from before `replicas` changed keeps its own number of copies.
+  if (cells_.topology().of(stream->replicas) > least_crowding(stream->replicas.size())) crowded_.insert(id);
+}
+
+Crowding Replacer::least_crowding(size_t copies) {
+  const auto [known, is_new] = least_crowding_.try_emplace(copies);
+  if (!is_new) return known->second;
+  std::vector<NodeId> working;
+  for (const auto& [id, member] : members_) {
+    if (!member.draining) working.push_back(id);
+  }
+  return known->second = cells_.topology().least(working, copies);
 }
 
 std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, const FailureDetector& detector,
@@ -99,7 +108,9 @@ std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, cons
   }
   if (waiting.empty() && moving == 0) return {};
 
-  find_candidates(detector, now);
+  size_t copies = replicas_;
+  for (const StreamRecord* const stream : waiting) copies = std::max(copies, stream->replicas.size());
+  find_candidates(copies, detector, now);
   std::ranges::stable_partition(
       waiting, [&](const StreamRecord* stream) { return review.dead_one(stream->replicas).has_value(); });
   std::set<std::vector<NodeId>> hopeless;  // While a rack is away, many streams are alike in that.
@@ -113,14 +124,14 @@ std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, cons
   return std::move(review.moves);
 }
 
-/// This node's cell, and those that stand in for it, until they have more nodes than a stream.
-void Replacer::find_candidates(const FailureDetector& detector, Time now) {
+/// This node's cell, and those that stand in for it, until they have more nodes than `copies`.
+void Replacer::find_candidates(size_t copies, const FailureDetector& detector, Time now) {
   const size_t home = cells_.index_of(self_);
   const size_t least_distance = cells_.topology().is_flat() ? 0 : 1;
   size_t present = 0;
   for (size_t step = 0; step < cells_.count(); step++) {
     const std::vector<NodeId>& cell = cells_[(home + step) % cells_.count()];
-    if (present > replicas_ && cells_.distance(home, cell.front()) > least_distance) break;
+    if (present > copies && cells_.distance(home, cell.front()) > least_distance) break;
     for (const NodeId node : cell) {
       candidates_.push_back(node);
       present += detector.is_absent(node, now) ? 0 : 1;

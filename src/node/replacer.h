@@ -30,7 +30,8 @@ class Replacer {
   struct Review;
 
   void classify(const Catalog& catalog, StreamId id);
-  void find_candidates(const FailureDetector& detector, Time now);
+  Crowding least_crowding(size_t copies);
+  void find_candidates(size_t copies, const FailureDetector& detector, Time now);
 
   const NodeId self_;
   const size_t replicas_;
@@ -39,8 +40,9 @@ class Replacer {
   std::map<NodeId, Member> members_;
   ClusterVersion version_ = ClusterVersion::k1;
   Cells cells_{members_, 0};
-  std::set<StreamId> own_;      ///< Invariant: exactly those whose `replicas` has this node.
-  std::set<StreamId> crowded_;  ///< Invariant: those of `own_` above `Cells::least_crowding`.
+  std::map<size_t, Crowding> least_crowding_;  ///< Those worked out so far.
+  std::set<StreamId> own_;                     ///< Invariant: exactly those whose `replicas` has this node.
+  std::set<StreamId> crowded_;                 ///< Invariant: those of `own_` above their `least_crowding`.
   std::vector<NodeId> candidates_;
 };
 

@@ -116,6 +116,23 @@ TEST_F(ReplacerTest, SpreadsStreamsOverNewRacksAsFarAsTheyAnswer) {
   EXPECT_THAT(replacer.candidates(), IsEmpty());
 }
 
+TEST_F(ReplacerTest, SpreadsAStreamWithAnotherNumberOfCopies) {
+  give_racks();
+  write(StreamRecord{.id = 1, .name = "1", .replicas = {1, 0, 2, 3, 4}});
+  settle();
+  std::array<int, 3> by_rack{};
+  for (const NodeId node : catalog->stream(1)->replicas) by_rack.at(node / 3)++;
+  EXPECT_THAT(by_rack, testing::UnorderedElementsAre(2, 2, 1));
+}
+
+TEST_F(ReplacerTest, LooksFurtherForAStreamWithMoreCopies) {
+  write(StreamRecord{.id = 1, .name = "1", .replicas = {0, 1, 2, 3, 4, 5}});
+  silent = {0};
+  run_for(305s);
+  settle();
+  EXPECT_THAT(catalog->stream(1)->replicas, testing::UnorderedElementsAre(1, 2, 3, 4, 5, testing::Ge(6)));
+}
+
 TEST_F(ReplacerTest, GivesUpNoLivelyCopyThatAMajorityNeeds) {
   give_racks();
   for (StreamId id = 1; id <= 10; id++)
