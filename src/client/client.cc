@@ -76,9 +76,28 @@ std::optional<StreamRecord> find(ClientState& state, const StreamName& name, con
       .answer.stream;
 }
 
+/// Those with the most acknowledged rounds come first, going by a majority if one answers soon.
+std::vector<NodeId> fullest_replicas(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
+  using Responses = std::vector<Response>;
+  const Call<Responses> call(state.first_thread(), [&](ClientCore& core, Callback<Responses> done) {
+    const Time now = core.loop().now();
+    const Time deadline = now + std::min<Duration>(std::chrono::seconds(2), (timeout.deadline - now) / 2);
+    return core.requests().ask_each(stream.replicas,
+                                    wire::HasModel{.stream = stream.id, .wants_rounds = true}, deadline,
+                                    std::move(done), stream.replicas.size() / 2 + 1);
+  });
+  Responses responses = call.get(state.options().check_interrupt);
+  std::ranges::stable_sort(responses, std::greater(),
+                           [](const Response& each) { return each.answer.rounds; });
+  std::vector<NodeId> nodes;
+  for (const Response& response : responses) nodes.push_back(response.from);
+  return nodes;
+}
+
 void discard(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
-  // Only a replica can add the stream's rounds to the cluster's count.
-  ask(state, {wire::Delete{stream.id, stream.token}, timeout, stream.id, stream.replicas});
+  // The node that deletes it adds its own copy's rounds to the cluster's count.
+  ask(state,
+      {wire::Delete{stream.id, stream.token}, timeout, stream.id, fullest_replicas(state, stream, timeout)});
 }
 
 bool may_have_side_streams(const StreamRecord& stream) {

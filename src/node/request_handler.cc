@@ -113,8 +113,12 @@ struct RequestHandler {
     if (!stream) return;
     // The caller's has gone. Clients of version 0.2.0 may give no token.
     if (request.token != 0 && request.token != stream->token) return reply({});
-    const auto view = parts.log.view(request.stream);
-    parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0, caller);
+    parts.control.delete_stream(request.stream, pass_on(), acknowledged(request.stream), caller);
+  }
+
+  Round acknowledged(StreamId stream) const {
+    const auto view = parts.log.view(stream);
+    return view ? view->committed.round : 0;
   }
 
   void operator()(const wire::PutModel& put) const {
@@ -150,12 +154,17 @@ struct RequestHandler {
   }
 
   void operator()(const wire::HasModel& request) const {
+    if (request.wants_rounds) {
+      if (record(request.stream)) reply({.rounds = acknowledged(request.stream)});
+      return;
+    }
     if (request.notes) return give_notes(request.stream, *request.notes);
     with_model(request.stream, [reply = reply](const Blob&) { reply({}); });
   }
 
   void operator()(const wire::GetModel& request) const {
-    if (request.named.empty()) return with_model(request.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
+    if (request.named.empty())
+      return with_model(request.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
     if (caller.role != Caller::Role::kNode) throw Error("only a node may ask for a model by its name");
     check_model_id(request.named);
     parts.models.read(request.named, [reply = reply](const std::optional<Blob>& bytes) {

@@ -128,14 +128,15 @@ struct HasModel {
   StreamId stream = 0;
   /// Asks for these instead. An earlier release ignores this, but would reject a new kind of request.
   std::optional<NotesWanted> notes;
-  SG_FIELDS(stream, notes)
+  bool wants_rounds = false;  ///< Asks for `Response::rounds` instead.
+  SG_FIELDS(stream, notes, wants_rounds)
 };
 
 struct GetModel {
   StreamId stream = 0;
   bool in_pieces = true;  ///< Models always come so. Only the first release's nodes read this.
-  /// A node may ask for one that a batch names (rounds/named_model.h). Earlier releases go by `stream`, so that
-  /// is a side stream with this model, or 0.
+  /// A node may ask for one that a batch names (rounds/named_model.h). Earlier releases go by `stream`, so
+  /// that is a side stream with this model, or 0.
   std::string named;
   SG_FIELDS(stream, in_pieces, named)
 };
@@ -167,7 +168,8 @@ struct Response {
   uint64_t to_come = 0;   ///< The bytes of the model that later answers bring.
   uint64_t revision = 0;  ///< Of the node's copy of the catalog.
   std::optional<Notes> notes;
-  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes)
+  Round rounds = 0;  ///< That the node has of the stream, and knows to be acknowledged.
+  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes, rounds)
 };
 
 /// Asks what has become of a stream that a replica disowned.

@@ -111,8 +111,12 @@ class Requests::AnyNode final : public Waiter {
 class Requests::AllNodes final : public Waiter {
  public:
   AllNodes(Requests& requests, std::vector<NodeId> nodes, const wire::Request::Body& body, Time deadline,
-           Callback<std::vector<Response>> done)
-      : Waiter(requests), deadline_(deadline), asked_(std::move(nodes)), done_(std::move(done)) {
+           Callback<std::vector<Response>> done, size_t enough)
+      : Waiter(requests),
+        deadline_(deadline),
+        enough_(enough),
+        asked_(std::move(nodes)),
+        done_(std::move(done)) {
     for (const NodeId node : asked_) requests.links_.send(node, wire::Request{number_, body});
   }
 
@@ -121,13 +125,15 @@ class Requests::AllNodes final : public Waiter {
     const auto answered = [&](NodeId node) {
       return !roundlog::contains(asked_, node) || std::ranges::count(responses, node, &Response::from) != 0;
     };
-    if (now >= deadline_ || std::ranges::all_of(requests_.links_.reachable(), answered)) {
+    if (now >= deadline_ || responses.size() >= enough_ ||
+        std::ranges::all_of(requests_.links_.reachable(), answered)) {
       return finish(done_, std::move(responses));
     }
     timer_->set(deadline_);
   }
 
   const Time deadline_;
+  const size_t enough_;
   std::vector<NodeId> asked_;
   Callback<std::vector<Response>> done_;
 };
@@ -143,8 +149,8 @@ Pending Requests::ask_all(const wire::Request::Body& body, Time deadline,
 }
 
 Pending Requests::ask_each(std::vector<NodeId> nodes, const wire::Request::Body& body, Time deadline,
-                           Callback<std::vector<Response>> done) {
-  return std::make_shared<AllNodes>(*this, std::move(nodes), body, deadline, std::move(done));
+                           Callback<std::vector<Response>> done, size_t enough) {
+  return std::make_shared<AllNodes>(*this, std::move(nodes), body, deadline, std::move(done), enough);
 }
 
 void Requests::on_answer(NodeId from, wire::Response answer) {

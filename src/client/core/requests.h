@@ -27,9 +27,9 @@ class Requests {
   Pending ask_any(Request request, Callback<Response> done);
   /// The answers that come by the deadline. It doesn't wait for nodes that are known to be down.
   Pending ask_all(const wire::Request::Body& body, Time deadline, Callback<std::vector<Response>> done);
-  /// The same, of some nodes.
+  /// The same, of some nodes, until `enough` have answered.
   Pending ask_each(std::vector<NodeId> nodes, const wire::Request::Body& body, Time deadline,
-                   Callback<std::vector<Response>> done);
+                   Callback<std::vector<Response>> done, size_t enough = SIZE_MAX);
 
   /// The catalog's revision in the latest answer, or 0.
   uint64_t revision_heard() const { return revision_heard_; }
