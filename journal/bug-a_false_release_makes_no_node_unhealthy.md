@@ -1,4 +1,4 @@
-# A client that lies about its own stream makes every replica `catching_up`: not fixed
+# A client that lies about its own stream makes every replica `catching_up`: fixed for releases
 
 **Found by:** a model that wrote none of the code, fuzzing clients' frames.
 
@@ -23,7 +23,12 @@ a cluster that called itself whole didn't serve the stream. An operator would be
 No check at one replica can do it, since each is told something that an honest client could have said. A real fix has replicas check each claim with their peers
 before they act on it, which is a new protocol, with more messages for every commit.
 
-Replicas [now ignore a position past their committed rounds](bug-a_lagging_replica_brings_no_position_to_another_history.md), which ends the first lie. A release within the stream, with no cursor saved,
-still does the same harm, so the script now sends that.
+Replicas [now ignore a position past their committed rounds](bug-a_lagging_replica_brings_no_position_to_another_history.md), which ends the first lie.
 
-**Script:** `a_false_release_makes_no_node_unhealthy`.
+**Fix:** A replica takes no client's release past its own saved cursor. It asks a peer for a copy, which brings the cursor if there is one.
+
+**Test:** `FalseClaims.AReleasePastTheSavedCursorDiscardsNothing`.
+
+**Cost:** A replica that missed a cursor keeps those rounds until it next hears from a peer.
+
+**Left open:** False commits, and cursors whose `first_needed` lies.

@@ -233,7 +233,8 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   if (misses_writer || misses_cursor_writer) watch.watchful_until = now + kWatchfulFor;
   if (agrees(replica, gossip) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   const auto is_agreed = [&](NodeId node) { return node == options_.self || contains(watch.agreeing, node); };
-  if (replica.has_outrun_cursor() && replica.votes.placement.has_quorum(is_agreed))
+  // After a change, which this gossip may have made, the others must agree afresh.
+  if (!replica.change_noted && replica.has_outrun_cursor() && replica.votes.placement.has_quorum(is_agreed))
     rejoin_.on_cursor_lost(replica);
   // A copy could take it past its own rounds, before it knows whether the others ever had them.
   const bool is_too_soon =

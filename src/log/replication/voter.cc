@@ -160,13 +160,11 @@ struct Voter {
 
   Vote operator()(const Release& release) const {
     if (must_copy_first(release.progress)) return {.lacks_read_rounds = true};
-    // Unlike the cursor that it follows, it has no mark to show whose rounds were read.
-    const Votes& votes = replica.votes;
-    if (release.progress > std::max(votes.released, votes.cursor.cursor.progress) &&
-        votes.placement.replicas.size() > 1)
-      store.doubt_releases(replica);
+    // Only a saved cursor shows that these rounds were read, and whose they were. A copy brings that cursor.
+    const Progress& saved = replica.votes.cursor.cursor.progress;
+    if (release.progress > saved || release.progress.first_needed > saved.first_needed) return {.needs_repair = true};
     store.release(replica, release.progress);
-    return {.needs_repair = release.progress > votes.cursor.cursor.progress};  // A copy brings the cursor.
+    return {};
   }
 };
 
