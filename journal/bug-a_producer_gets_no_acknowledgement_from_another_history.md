@@ -15,4 +15,5 @@ It can't compare an append with entries that it has discarded, so it answered wi
 
 **Cost:** Each answer to an append grows by 9 bytes, and the writer compares one hash.
 
-**Limit:** The check is the client's, so a producer of 0.2.0 lacks it.
+**Producers of 0.2.0** lack that check. So a replica also refuses to count entries that their writer calls uncommitted, and that lie wholly in what
+it has discarded. In one history only a stale message does that. `TwoHistories.NorDoesAProducerThatComparesNoMarks` shows it.

@@ -68,7 +68,8 @@ struct Voter {
   std::optional<Refused> refusal_of(const Entry& entry) const {
     if (store.backlogged()) return slow_disk();
     if (has_model_of(entry)) return host.admit(replica.id, entry.batch);
-    return Refused{.bound = "the new noise, which the nodes lack; set it again if this lasts", .retry_after_ms = 50};
+    return Refused{.bound = "the new noise, which the nodes lack; set it again if this lasts",
+                   .retry_after_ms = 50};
   }
 
   Vote operator()(const Append& append) const {
@@ -76,6 +77,13 @@ struct Voter {
     if (auto denial = promise(votes.promised, votes.accepted, append.epoch)) return *denial;
     // A slow disk can't refuse what is committed, so it plays deaf and is repaired later.
     if (store.backlogged() && std::max(append.base, append.commit) > replica.end()) return {};
+
+    // A writer knows that its entries are committed before anyone releases them. So these are stale, or the
+    // discarded ones were another history's. Writers of release 0.2.0 would take a count of those for their
+    // own.
+    if (const Index last = append.after.index + append.entries.size();
+        append.commit < last && last < replica.first())
+      return {Appended{.epoch = append.epoch, .pass = append.pass, .missing = true}};
 
     Appended reply{append.epoch, append.pass};
     const auto admit = [&](const Entry& entry) {
@@ -116,7 +124,8 @@ struct Voter {
     if (reply.full) reply.full->first_round = replica.checkpoint_at(replica.end()).position().round;
     const bool needs_repair = reply.missing && reply.held < append.oldest;
     // Entries that it copied from a peer may have come before their models.
-    if (reply.counts && reply.held != 0 && !has_all_models(host, replica)) return {.needs_repair = needs_repair};
+    if (reply.counts && reply.held != 0 && !has_all_models(host, replica))
+      return {.needs_repair = needs_repair};
     return {std::move(reply), needs_repair};
   }
 
@@ -162,7 +171,8 @@ struct Voter {
     if (must_copy_first(release.progress)) return {.lacks_read_rounds = true};
     // Only a saved cursor shows that these rounds were read, and whose they were. A copy brings that cursor.
     const Progress& saved = replica.votes.cursor.cursor.progress;
-    if (release.progress > saved || release.progress.first_needed > saved.first_needed) return {.needs_repair = true};
+    if (release.progress > saved || release.progress.first_needed > saved.first_needed)
+      return {.needs_repair = true};
     store.release(replica, release.progress);
     return {};
   }
@@ -175,9 +185,9 @@ std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId str
 }
 
 bool has_all_models(const Host& host, const Replica& replica) {
-  return host.has_model(replica.id) && std::ranges::all_of(replica.named_models(), [&](const std::string& id) {
-    return host.has_named_model(replica.id, id);
-  });
+  return host.has_model(replica.id) &&
+         std::ranges::all_of(replica.named_models(),
+                             [&](const std::string& id) { return host.has_named_model(replica.id, id); });
 }
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {

@@ -304,6 +304,23 @@ TEST_F(TwoHistories, AProducerGetsNoAcknowledgementForTheOthersDiscardedRounds) 
   EXPECT_TRUE(old.proposer.found_loss());
 }
 
+TEST_F(TwoHistories, NorDoesAProducerThatComparesNoMarks) {
+  Survivor<Writer> old = late_producer();
+  cluster.clients[old.endpoint] = [&](NodeId from, Reply reply) {
+    if (auto* const appended = std::get_if<Appended>(&reply.body)) appended->held_hash.reset();
+    old.proposer.receive(from, reply, world.now());
+  };
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(3s);
+  restore(backup);
+  write(9, 7);
+  ASSERT_TRUE(confirm(70));
+  node_2_returns();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(3s);
+  EXPECT_EQ(old.proposer.acknowledged().round, 14U);
+}
+
 /// The parameter is whether it seals at once.
 struct OutlivingProducer : TwoHistories, testing::WithParamInterface<bool> {};
 
