@@ -1,4 +1,4 @@
-# A returning replica reports a loss that never was: not fixed
+# A returning replica reports a loss that never was: fixed in part
 
 **Found by:** a model that wrote none of the code, running `Simulation.KeepsEveryPromise` beyond its default seeds. It wasn't shown on real nodes.
 
@@ -7,9 +7,15 @@ Any change to the messages moves the seeds: after 1575eb1, 212 passed, and only 
 
 **Cause:** Traced in seed 5268, not in 212. One replica of five fell behind, and the others discarded the rounds at its end, so no mark could be compared. A majority said that their disks had been found old.
 That had happened at different times, but their answers don't say so. The only thing that then clears the stream is the source's memory of how much was committed under the replica's resumption,
-and after eight power losses the source had none for that number (`before_skip`, `is_continued_by`). A source also remembers only eight resumptions, which is how the test gets there.
+and after eight power losses the source had none for that number (`before_skip`, `is_continued_by`). A source also remembered only eight resumptions, which is how the test got there.
 
-**Why it is left:** With what it is told, the replica can't tell this from a majority that went back together. Going by an earlier resumption that both remember would help only
+**Not chosen:** With what it is told, the replica can't tell this from a majority that went back together. Going by an earlier resumption that both remember would help only
 if the replica had committed all its entries under that one, and does nothing for one that has been forgotten. It wasn't built: a mistake there hides a real loss.
 
-**Script:** `a_returning_replica_reports_no_false_loss`.
+**Fix:** A replica remembers up to 128 resumptions, and goes back to eight only when it rejoins with every other replica level.
+
+**Test:** `LongAbsence.EndsInNoReportIfDisksWereLostOneAtATime`.
+
+**Cost:** Up to 18 bytes in a stream's state for each resumption that a replica misses.
+
+**Left open:** A resumption whose number never reached the others, as in seed 5268.

@@ -22,7 +22,9 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
-bool is_copy(const Replica& replica) { return replica.votes.misgiving == Misgiving::kCopy || replica.resumed_as_copy; }
+bool is_copy(const Replica& replica) {
+  return replica.votes.misgiving == Misgiving::kCopy || replica.resumed_as_copy;
+}
 
 /// Of two histories, the one with more committed entries goes on.
 bool outlasts(const Summary& one, const Summary& other) {
@@ -209,7 +211,8 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   const Tally found = tally(replica, attempt);
   if (attempt.forked) return found.answered == replicas && attempt.accepts_losses;
   if (found.voters >= meeting_every_majority(replicas)) return true;
-  if (has_heard_all_it_can(replica, found) && (attempt.accepts_losses || !needs_the_rest(replica, found))) return true;
+  if (has_heard_all_it_can(replica, found) && (attempt.accepts_losses || !needs_the_rest(replica, found)))
+    return true;
   // A stream that was opened before its replicas had ever read the catalog is empty on all of them.
   const bool is_new = found.all_blank && !store_.node().has_lost_data;
   return found.answered == replicas && (is_new || attempt.accepts_losses);
@@ -218,14 +221,15 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
 bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
   const size_t replicas = replica.votes.placement.replicas.size();
   return replica.standing == Standing::kRestarted && found.whole >= meeting_every_majority(replicas) &&
-      2 * found.answered > replicas && found.rest_are_absent;
+         2 * found.answered > replicas && found.rest_are_absent;
 }
 
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
   const size_t replicas = replica.votes.placement.replicas.size();
   if (replica.votes.misgiving == Misgiving::kLastWrite) return found.answered < replicas;
   // Whoever puts back a majority means the stream to go on from there.
-  return replica.votes.misgiving == Misgiving::kCopy && found.whole < replicas && 2 * found.copies <= replicas;
+  return replica.votes.misgiving == Misgiving::kCopy && found.whole < replicas &&
+         2 * found.copies <= replicas;
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -385,6 +389,10 @@ void Rejoin::note_past(Replica& replica, const Attempt& attempt) {
   for (const auto& [node, response] : attempt.responses) {
     if (replica.holds(response.summary.commit)) replica.learn_past_of(response.summary);
   }
+  const auto is_level = [&](const auto& given) { return replica.holds(given.second.summary.commit); };
+  if (size_t(std::ranges::count_if(attempt.responses, is_level)) + 1 >=
+      replica.votes.placement.members().size())
+    replica.forget_past_beyond(kResumptionsRemembered);
 }
 
 void Rejoin::restart_cursor(Replica& replica, const Progress& released) {
@@ -442,7 +450,8 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     const size_t replicas = replica.votes.placement.replicas.size();
     const Tally found = tally(replica, attempt);
     const size_t lost = found.answered - found.whole;
-    const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas) || (has_heard_all_it_can(replica, found) && needs_the_rest(replica, found));
+    const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas) ||
+                           (has_heard_all_it_can(replica, found) && needs_the_rest(replica, found));
     if (attempt.is_at_odds || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
   }
   return streams;
@@ -571,7 +580,8 @@ void Rejoin::advance(Replica& replica) {
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   votes.resumption = resumption_after(replica, attempt);
-  replica.resumed_as_copy = !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
+  replica.resumed_as_copy =
+      !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
   votes.misgiving = Misgiving::kNone;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);

@@ -201,10 +201,10 @@ TEST_F(BriefRollback, LeavesNoCursorBeforeTheStreamsStart) {
 TEST_F(Restore, AReleaseWhoseCursorIsLostEverywhereIsReportedAndBecomesTheCursor) {
   ASSERT_TRUE(append(14));
   ASSERT_TRUE(levels());
-  const SendRequest send =
-      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   for (Node& node : nodes) node.reads = false;
-  send(2, request(Release{{{7, 1}, 7}}));
+  Summary had_the_cursor = replay_copy(world, nodes[0].platter).replicas.at(stream).summary();
+  had_the_cursor.released = {{7, 1}, 7};
+  nodes[2].receive(NodeId{0}, PeerMessage(Gossip{stream, had_the_cursor}));
   world.run_for(3s);
   for (const NodeId node : {0, 1, 2}) EXPECT_EQ(doubts(node), std::vector{stream});
   accept_losses();
@@ -605,8 +605,7 @@ struct LongAbsence : Scenario {
   LongAbsence() : Scenario(5, {0, 1, 2, 3, 4}) {}
 };
 
-/// A known issue, which tests/bugs/open runs.
-TEST_F(LongAbsence, DISABLED_EndsInNoReportIfDisksWereLostOneAtATime) {
+TEST_F(LongAbsence, EndsInNoReportIfDisksWereLostOneAtATime) {
   for (Node& node : nodes) node.reads = false;
   ASSERT_TRUE(append(7));
   world.run_for(1s);

@@ -41,7 +41,6 @@ bool Replica::is_continued_by(const Summary& other) const {
 }
 
 void Replica::learn_past_of(const Summary& other) {
-  constexpr size_t kMostRemembered = 8;
   if (other.standing == Standing::kLost) return;
   std::map<uint64_t, Index>& known = votes.committed_under;
   const auto note = [&](uint64_t resumption, Index count) {
@@ -49,7 +48,12 @@ void Replica::learn_past_of(const Summary& other) {
   };
   for (const auto& [resumption, count] : other.committed_under) note(resumption, count);
   note(other.resumption.value_or(0), other.commit.index);
-  while (known.size() > kMostRemembered) known.erase(known.begin());
+  forget_past_beyond(kResumptionsForTheAbsent);
+}
+
+void Replica::forget_past_beyond(size_t resumptions) {
+  while (votes.committed_under.size() > resumptions)
+    votes.committed_under.erase(votes.committed_under.begin());
 }
 
 Position Replica::first_whole_shot() const {

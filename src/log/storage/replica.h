@@ -17,6 +17,10 @@ enum class Misgiving : uint8_t {
   kCopy,       ///< Of any age. See `Disk::is_copy`.
 };
 
+// So many of `Votes::committed_under` are kept. A replica that is away may need one from long ago.
+constexpr size_t kResumptionsRemembered = 8;
+constexpr size_t kResumptionsForTheAbsent = 128;
+
 /// What a replica has promised and learned, apart from its entries.
 struct Votes {
   Placement placement;
@@ -59,8 +63,8 @@ struct Votes {
   }
 };
 
-/// The id of the model (rounds/named_model.h) that the entries from each index on name, or an empty one. Those
-/// past a log's end stay, for its stranded entries.
+/// The id of the model (rounds/named_model.h) that the entries from each index on name, or an empty one.
+/// Those past a log's end stay, for its stranded entries.
 using ModelRuns = std::map<Index, std::string>;
 
 /// One entry of a replica. Only its payload is ever dropped from memory.
@@ -159,6 +163,7 @@ class Replica {
   bool is_continued_by(const Summary& other) const;
   /// For a log that agrees with this one as far as both have committed.
   void learn_past_of(const Summary& other);
+  void forget_past_beyond(size_t resumptions);
   /// A majority of these had each of its entries that was acknowledged.
   const std::vector<NodeId>& holders() const {
     return votes.earlier_replicas.empty() ? votes.placement.replicas : votes.earlier_replicas;
