@@ -23,5 +23,5 @@ cut off: it had agreed with its peers before the cut, and so stopped voting for 
 A voter that missed a resumption and was read past gives up its vote until it has caught up, and starts to copy one fetch's timeout later.
 If a quorum's disks were found old during a node's absence, and the stream also resumed or is from 0.2.0, the node may set aside rounds that weren't lost.
 
-**Limit:** By reading: a running replica learns the resumption from peers that have gone back, if it hears them before they take other rounds. Should it be cut off again
-before they have copied its own, it later reports the stream only if a quorum still says that its disks are old.
+**A feared limit that isn't one:** A replica might learn the resumption in a brief contact with peers that went back, be cut off again, and then report nothing. But it takes
+a resumption only from a voter that has its whole log. `BriefContact.WithOldDisksHidesNoLoss` tries contacts of 3 ms to 5 s, one way and both.

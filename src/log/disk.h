@@ -41,7 +41,8 @@ class Disk {
   virtual Blob read_now(const Location& location) = 0;
   /// Those so far. Their segments are kept, as by `keep_copy`.
   virtual std::vector<Location> bad_blocks() const { return {}; }
-  /// Whether the files are known to be copies of those that the last run wrote. A snapshot of a whole disk isn't.
+  /// Whether the files are known to be copies of those that the last run wrote. A snapshot of a whole disk
+  /// isn't.
   virtual bool is_copy() const { return false; }
   /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
   virtual void set_aside() = 0;
@@ -54,6 +55,8 @@ class Disk {
                     std::function<void(std::vector<Blob>)> done) = 0;
   /// Keeps the segments as they are by then where no run will find them, however they are removed later.
   virtual void keep_copy() {}
+  /// Deletes all that this run has kept so.
+  virtual void drop_copy() {}
   /// Later runs won't take these files for copies, but will any copy of them.
   virtual void mark_as_original() {}
   /// Whether the writes to come will let segments be removed. Only then does a full disk use its reserve.

@@ -26,6 +26,7 @@ class SimulatedDisk final : public Disk {
   void mark_as_original() override { was_copied = false; }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
+  void drop_copy() override { world_.count("copy of journal dropped"); }
   void remove(uint64_t segment) override;
 
   /// Each unsynced write is kept, lost or torn, and each recent removal may be undone.

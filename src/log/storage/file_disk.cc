@@ -31,7 +31,10 @@ constexpr size_t kMostBadBlocks = 64;
 class FileDisk final : public Disk {
  public:
   FileDisk(Path directory, Post post, bool has_copies)
-      : post_(std::move(post)), has_copies_(has_copies), birth_mark_(directory / "birth"), files_(std::move(directory), *closing_) {
+      : post_(std::move(post)),
+        has_copies_(has_copies),
+        birth_mark_(directory / "birth"),
+        files_(std::move(directory), *closing_) {
     asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
       set_thread_rank(ThreadRank::kAnswers);
@@ -119,6 +122,11 @@ class FileDisk final : public Disk {
 
   void keep_copy() override {
     asio::post(remover_, [this, segments = files_.numbers()] { files_.link_aside(segments); });
+  }
+
+  void drop_copy() override {
+    if (bad_blocks_.empty())
+      asio::post(remover_, [this] { files_.unlink_aside(); });  // Their segments are there too.
   }
 
   void set_freeing(bool is_freeing) override { files_.set_freeing(is_freeing); }

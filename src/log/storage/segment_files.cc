@@ -223,6 +223,12 @@ void SegmentFiles::link_aside(const std::vector<uint64_t>& segments) const {
   }
 }
 
+void SegmentFiles::unlink_aside() const {
+  std::error_code error;
+  std::filesystem::remove_all(aside_, error);
+  if (error) spdlog::warn("can't remove {}: {}", aside_.string(), error.message());
+}
+
 std::shared_ptr<const Fd> SegmentFiles::release(uint64_t segment) {
   const std::scoped_lock lock(mutex_);
   auto file = files_.extract(segment);

@@ -26,6 +26,8 @@ class SegmentFiles {
   void set_aside();
   /// Gives them second names in such a folder, which is the same throughout a run. It only logs a failure.
   void link_aside(const std::vector<uint64_t>& segments) const;
+  /// Removes that folder. It only logs a failure.
+  void unlink_aside() const;
 
   /// Forgets the segment. Hold the result until after `recycle`: closing a removed file can take long.
   std::shared_ptr<const Fd> release(uint64_t segment);

@@ -17,7 +17,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
   if (journal_.synced_frame() != 0 && disk.is_copy()) {
-    spdlog::info("the journal's files are copies, so its streams wait until their other replicas can confirm them");
+    spdlog::info(
+        "the journal's files are copies, so its streams wait until their other replicas can confirm them");
     node_.is_copy = true;
   }
   for (auto& [id, replica] : replicas_) {
@@ -26,7 +27,9 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       cache({id, index, replica.slot(index).entry().cost()});
     }
-    const Misgiving misgiving = node_.is_copy ? Misgiving::kCopy : replayed.in_bad_last_frame.contains(id) ? Misgiving::kLastWrite : Misgiving::kNone;
+    const Misgiving misgiving = node_.is_copy                             ? Misgiving::kCopy
+                                : replayed.in_bad_last_frame.contains(id) ? Misgiving::kLastWrite
+                                                                          : Misgiving::kNone;
     replica.votes.misgiving = std::max(replica.votes.misgiving, misgiving);
     if (replica.standing == Standing::kLost || misgiving != Misgiving::kNone) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
@@ -84,9 +87,9 @@ Location Store::add(Replica& replica, const Record& record, const Blob& payload)
 }
 
 void Store::save_state(Replica& replica) {
-  StateRecord record{replica.id,      replica.votes,    replica.standing == Standing::kLost,
-                     replica.start(), replica.commit(), replica.mark_at(replica.end()),
-                     replica.label, replica.model_runs};
+  StateRecord record{replica.id,      replica.votes,     replica.standing == Standing::kLost,
+                     replica.start(), replica.commit(),  replica.mark_at(replica.end()),
+                     replica.label,   replica.model_runs};
   if (const auto found = stranded_.find(replica.id); found != stranded_.end()) {
     const auto& [index, last] = *found->second.rbegin();  // So that the next start finds them again.
     if (index >= replica.end())
@@ -199,12 +202,30 @@ void Store::take_stranded(Replica& replica) {
   save_state(replica);
 }
 
+void Store::keep_copy() {
+  aside_ = Aside::kForGood;
+  disk_.keep_copy();
+}
+
+void Store::keep_copy_for_now() {
+  aside_ = std::max(aside_, Aside::kForNow);
+  disk_.keep_copy();
+}
+
+void Store::release_copy() {
+  if (aside_ != Aside::kForNow) return;
+  spdlog::info("the other disks have proved intact, so the rounds that were set aside weren't lost");
+  aside_ = Aside::kNothing;
+  disk_.drop_copy();
+}
+
 void Store::give_up(const Replica& replica) {
   keep_copy();
   note_given_up({replica.id, replica.votes.placement.token, replica.label});
 }
 
 void Store::note_given_up(GivenUp::Stream stream) {
+  aside_ = Aside::kForGood;
   spdlog::warn("stream {} may have gone on without rounds that this node has", stream.id);
   std::vector<GivenUp::Stream>& listed = node_.given_up.listed;
   std::erase_if(listed,
@@ -218,6 +239,7 @@ void Store::note_given_up(GivenUp::Stream stream) {
 }
 
 void Store::note_gone_back(NodeId node) {
+  if (aside_ == Aside::kForNow) aside_ = Aside::kForGood;
   for (Doubt& doubt : node_.doubts) doubt.blame(std::erase(doubt.awaited, node));  // The next stamp saves it.
   for (auto& [id, replica] : replicas_) {
     replica.peers_commit = {};  // It may have been that disk's, of a history that was given up.
