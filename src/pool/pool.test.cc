@@ -195,6 +195,7 @@ TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
 
 TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
   Pool pool(io_, patient_options(18));
+  Pool hasty(io_, test_pool_options(18));  // As on a node, it repeats a late window, perhaps on one unit.
   run_until(io_, [&] { return pool.stats().responsive_units == 18; });
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
     const TestStream stream = mixed_stream(rule, 40, 6);
@@ -203,7 +204,9 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
                                      GridShape{3, 2, 3}, GridShape{5, 2, 1}}) {
         SCOPED_TRACE(to_string(shape));
         if (protocol == GridProtocol::kChain && shape.y != 1) continue;
-        const TestReader reader(pool, stream, {.grid = shape, .protocol = protocol, .cuts = Cuts::kEven});
+        const DecodeOptions options{.grid = shape, .protocol = protocol, .cuts = Cuts::kEven};
+        read_all(TestReader(hasty, stream, options));
+        const TestReader reader(pool, stream, options);
         read_all(reader);
         const bool only_parts_x_from_z =
             rule == Rule::kPlain && protocol == GridProtocol::kChain && shape.units() == 2;
@@ -222,6 +225,21 @@ TEST(Pool, RunsAGridOf288Units) {
   const TestReader reader(pool, stream, {.grid = GridShape{12, 6, 4}, .cuts = Cuts::kEven});
   run_until(io, [&] { return reader.done(); });
   EXPECT_GT(reader.multi_unit_defects, 0);
+}
+
+TEST(Pool, RepeatsAGridOf288UnitsThatIsLate) {
+  asio::io_context io;
+  Pool pool(io, test_pool_options(288));
+  TestStream stream(windowed_surface_code(9), Rule::kPlain, 7);
+  stream.add({.length = 60});
+  run_until(io, [&] { return pool.stats().responsive_units == 288; });
+  const pid_t stopped = pool.unit_pids().at(100);
+  kill(stopped, SIGSTOP);
+  const TestReader reader(pool, stream, {.grid = GridShape{12, 6, 4}, .cuts = Cuts::kEven});
+  run_until(io, [&] { return pool.stats().repeated_windows != 0; });
+  kill(stopped, SIGCONT);
+  run_until(io, [&] { return reader.done(); });
+  EXPECT_EQ(reader.failed_rounds, 0);
 }
 
 TEST(Pool, NamesAProgramThatCannotStart) {
