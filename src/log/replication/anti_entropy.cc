@@ -23,6 +23,8 @@ constexpr Duration kWatchfulFor = 2 * BatchPace::kLongestGap;
 constexpr Duration kWriterSilentAfter = 300ms;
 /// Twice the time between an idle consumer's checks.
 constexpr Duration kCursorWriterSilentAfter = 2s;
+/// A release follows its cursor at once, and only once. After this time it was lost.
+constexpr Duration kReleaseLostAfter = 5s;
 /// The longest that a client's other messages speak for a writer.
 constexpr Duration kLongestQueue = 10s;
 /// Twice the time between a live writer's keep-alives.
@@ -54,6 +56,10 @@ Time next_batch_due(const BatchPace& pace) {
 
 std::optional<CursorVersion> cursor_version_in(const Gossip& gossip) {
   return gossip.summary.cursor ? gossip.summary.cursor->version : gossip.cursor_version;
+}
+
+bool awaits_release(const Replica& replica) {
+  return replica.votes.cursor.cursor.progress > replica.votes.released;
 }
 
 bool agrees(const Replica& replica, const Gossip& gossip) {
@@ -101,6 +107,7 @@ void AntiEntropy::on_new_placement(StreamId stream) {
                                                    .cursor_writer = {now, now},
                                                    .stream = stream,
                                                    .last_gossip = now,
+                                                   .cursor_saved = now,
                                                    .watchful_until = now + kWatchfulFor});
   on_change(stream);
 }
@@ -159,6 +166,7 @@ void AntiEntropy::on_request(const Request& request, std::optional<ClientId> cli
   if (std::holds_alternative<SaveCursor>(request.body) || std::holds_alternative<ClaimCursor>(request.body)) {
     watch.cursor_writer = {now, now};
   }
+  if (std::holds_alternative<SaveCursor>(request.body)) watch.cursor_saved = now;
   watch.log_settled |= std::holds_alternative<Commit>(request.body);
   watch.cursor_settled |= std::holds_alternative<Release>(request.body);
 }
@@ -319,7 +327,8 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   if (acts) coordinate(replica, due, now);
   watch.asking_since = has_duties && !acts ? std::optional(watch.asking_since.value_or(now)) : std::nullopt;
 
-  bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty();
+  bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty() ||
+                   awaits_release(replica);
   const bool asks = !busy || watch.asking_since;
   const bool is_pressing = watch.asking_since || (asks && watch.idle_asks == 0);
   const Duration rest = kInterval * (1U << std::min(watch.idle_asks, kMostAskDoublings)) - kInterval;
@@ -374,8 +383,12 @@ bool AntiEntropy::lacks_commits(const Replica& replica, const Watch& watch) cons
 AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now,
                                         std::optional<Time> given_since) const {
   const Placement& placement = replica.votes.placement;
-  // Outside a move, every duty needs a longer silence than this.
-  if (placement.moving_to.empty() && now - watch.writer.here <= kWriterSilentAfter) return {};
+  const auto has_lost_release = [&](Time at) {
+    return awaits_release(replica) && at - watch.cursor_saved > kReleaseLostAfter;
+  };
+  // Outside a move, every other duty needs a longer silence than this.
+  if (placement.moving_to.empty() && !has_lost_release(now) && now - watch.writer.here <= kWriterSilentAfter)
+    return {};
   if (coordinators_.contains(replica.id) ||
       !placement.has_quorum([&](NodeId node) { return peers_.is_lively(node); })) {
     return {};
@@ -400,7 +413,8 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
   return {.recover = recover,
           .seal = seal && recover,
           .copy_cursor =
-              moving && !watch.cursor_settled && cutoff - watch.cursor_writer.anywhere > kWriterSilentAfter};
+              has_lost_release(cutoff) || (moving && !watch.cursor_settled &&
+                                           cutoff - watch.cursor_writer.anywhere > kWriterSilentAfter)};
 }
 
 void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time now) {

@@ -73,6 +73,7 @@ class AntiEntropy {
     StreamId stream = 0;
     size_t place = 0;  ///< Among those that are due with it.
     Time last_gossip;
+    Time cursor_saved;    ///< The last time that anyone asked for that, or else when the watch began.
     Time watchful_until;  ///< Some replica has lately seemed to be out of an owner's reach.
     Time may_ask_for_placement;
     std::map<NodeId, Testimony> testimonies;
