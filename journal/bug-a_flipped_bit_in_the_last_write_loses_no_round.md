@@ -7,15 +7,15 @@ stream went on from shot 10 of 210.
 
 **Cause:** A last frame with bad batches was dropped as torn, and the disk then counted as whole.
 
-**Fix:** Its trailer still names the streams that it held. Those wait as [a copy's do](bug-an_old_copy_and_an_absent_peer_lose_no_round.md):
-for enough voters, for answers from all, or for `recover`.
+**Fix:** A frame now carries 32 column sums. A sector that was never written changes most of them, whatever a reused segment held there, and a flipped bit
+changes one. If at most eight differ, the frame may have been synced. The streams that its trailer names then wait as
+[a copy's do](bug-an_old_copy_and_an_absent_peer_lose_no_round.md): for enough voters, for answers from all, or for `recover`. They aren't marked lost.
 
-**Not chosen:** Calling the frame damaged if every sector was written. A reused segment hides unwritten sectors, so one power loss could mark
-a majority lost.
+**What failed:** Waiting after every bad last frame that has its trailer. Real tears look so too, and 11 of 600 seeds of `Simulation.KeepsEveryPromise`
+then didn't resume from a power loss with a minority gone for good. The 96 default seeds passed.
 
-**Test:** `Misgivings.ABadBatchInTheLastWriteWaitsForItsOtherHolder`.
+**Tests:** `Misgivings.ABadBatchInTheLastWriteWaitsForItsOtherHolder` and `JournalFormat.TellsFlippedBitsFromSectorsThatWereLeftOut`.
 
-**Cost:** A real tear that keeps a frame's end and loses its middle looks the same. If only a bare majority returns from that power loss,
-the frame's streams wait for one more node or for `recover`.
+**Cost:** 72 bytes for each frame, and one more pass over it on the disk's thread. A tear that changes only a few bytes, as among rounds with hardly any defects, waits too.
 
-**Left open:** A last write that vanishes with its trailer leaves no trace.
+**Left open:** Wider damage to the last write, or its loss, is just what a tear leaves.

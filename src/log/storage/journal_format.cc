@@ -1,5 +1,6 @@
 #include "log/storage/journal_format.h"
 
+#include <array>
 #include <bit>
 #include <cstring>
 #include <map>
@@ -39,6 +40,17 @@ struct FrameTrailer {
 
 using RecordSize = uint32_t;
 
+/// The sums of a frame's header and records, taken as rows of 64 bytes. Flipped bits change a few of them,
+/// and a sector that a torn write left out changes most.
+using ColumnSums = std::array<uint16_t, 32>;
+constexpr size_t kMostDamagedColumns = 8;
+
+/// Follows the records. Releases before 0.4.0 wrote none.
+struct FrameSums {
+  ColumnSums columns;
+  uint64_t checksum;  ///< Of those, seeded with the header's.
+};
+
 size_t padded(size_t size) { return (size + kDiskBlock - 1) / kDiskBlock * kDiskBlock; }
 
 template <class Plain>
@@ -46,6 +58,31 @@ Plain read_plain(ByteView bytes) {
   Plain value{};
   std::memcpy(&value, bytes.data(), sizeof(value));
   return value;
+}
+
+ColumnSums column_sums(ByteView bytes) {
+  ColumnSums sums{};
+  const auto add = [&](const uint8_t* from, size_t size) {
+    ColumnSums row{};
+    std::memcpy(row.data(), from, size);
+    std::ranges::transform(sums, row, sums.begin(), std::plus<uint16_t>());
+  };
+  for (; bytes.size() > sizeof(sums); bytes = bytes.subspan(sizeof(sums))) add(bytes.data(), sizeof(sums));
+  add(bytes.data(), bytes.size());
+  return sums;
+}
+
+/// For a frame that fails its checksum, and runs at least to its trailer.
+bool is_nearly_right(const FrameHeader& header, ByteView frame) {
+  const ByteView rest = frame.subspan(header.size);
+  if (rest.size() < sizeof(FrameSums)) return false;
+  const auto written = read_plain<FrameSums>(rest);
+  if (written.checksum != checksum(rest.first(sizeof(ColumnSums)), header.checksum)) return false;
+  const ColumnSums found = column_sums(frame.first(header.size));
+  size_t damaged = 0;
+  for (size_t column = 0; column < found.size(); ++column)
+    damaged += found[column] != written.columns[column] ? 1 : 0;
+  return damaged <= kMostDamagedColumns;
 }
 
 bool checks_out(const FrameHeader& header, uint64_t segment, ByteView frame) {
@@ -112,6 +149,8 @@ size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
   const auto condition =
       checks_out(header, segment, frame) ? Frame::Condition::kRestored : Frame::Condition::kBadPayloads;
   frames[offset] = {header.number, header.first_live, offset, Blob(std::move(frame)), condition, true};
+  frames[offset].is_nearly_right =
+      condition == Frame::Condition::kBadPayloads && is_nearly_right(header, bytes.subspan(offset));
   return offset;
 }
 
@@ -137,7 +176,8 @@ void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live,
     earlier_ = previous->records_;
     earlier_.insert(earlier_.end(), previous->trailer_.begin(), previous->trailer_.end());
   }
-  size_ = padded(content_size_ + earlier_.size() + records_.size() + sizeof(FrameTrailer));
+  size_ =
+      padded(content_size_ + sizeof(FrameSums) + earlier_.size() + records_.size() + sizeof(FrameTrailer));
 }
 
 void FrameBuffer::lay_out(std::span<uint8_t> out) {
@@ -154,9 +194,15 @@ void FrameBuffer::lay_out(std::span<uint8_t> out) {
   put(ByteView(records_).subspan(done));
   header.checksum = checksum(out.first(content_size_).subspan(kChecksummedFrom), kJournalVersion + segment_);
   std::memcpy(out.data(), &header, sizeof(header));
+  FrameSums sums{column_sums(out.first(content_size_)), 0};
+  std::memcpy(at, &sums, sizeof(sums));
+  sums.checksum = checksum({at, sizeof(ColumnSums)}, header.checksum);
+  std::memcpy(at, &sums, sizeof(sums));
+  at += sizeof(sums);
 
   FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(records_.size()), size_, 0};
-  at = std::fill_n(at, size_ - content_size_ - earlier_.size() - records_.size() - sizeof(trailer), 0);
+  at = std::fill_n(
+      at, size_ - content_size_ - sizeof(sums) - earlier_.size() - records_.size() - sizeof(trailer), 0);
   put(earlier_);
   put(records_);
   std::memcpy(at, &trailer, sizeof(trailer));

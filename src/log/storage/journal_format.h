@@ -85,6 +85,8 @@ struct Frame {
   Blob bytes;               ///< The header and the records.
   Condition condition = Condition::kSound;
   bool has_trailer = false;  ///< A sound one, of its own or in the next frame.
+  /// Its payloads are bad in so few bytes that every sector may have been written.
+  bool is_nearly_right = false;
 };
 
 /// A frame that is being filled, or written. It only refers to its payloads, so that the disk's thread is the

@@ -77,7 +77,7 @@ class Replayer {
   /// Its segment stays, in case this run ends before it has saved what follows from it.
   void note_bad_last_frame() {
     for (const auto& [segment, frame] : dropped_) {
-      if (frame.number != next_frame_) continue;
+      if (frame.number != next_frame_ || !frame.is_nearly_right) continue;
       std::erase(unneeded_, segment);
       for_each_record(frame, [&](const Record& record, size_t, size_t) {
         if (const auto* entry = std::get_if<EntryRecord>(&record))

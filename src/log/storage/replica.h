@@ -13,7 +13,7 @@ namespace seamgrid::roundlog {
 /// Why a disk that seems whole may yet lack some of a replica's votes.
 enum class Misgiving : uint8_t {
   kNone,
-  kLastWrite,  ///< It was torn, or else damaged after it was synced.
+  kLastWrite,  ///< It may have been damaged after it was synced.
   kCopy,       ///< Of any age. See `Disk::is_copy`.
 };
 
