@@ -39,6 +39,6 @@ def test_unread_rounds_are_refused_before_they_fill_the_journals_own_disk(make_c
             producer = client.open_producer("unread", circuit, when_full="raise")
             with pytest.raises(seamgrid.BacklogFull, match="node's disk"):
                 fill(producer)
-            producer.seal(60)
+            client.delete_stream("unread")
         finally:
             node.terminate()
