@@ -256,8 +256,8 @@ class Graph:
         self.num_nodes = max(self.num_nodes, max(nodes) + 1)
         self.num_fault_ids = max(self.num_fault_ids, max(edge.fault_ids, default=-1) + 1)
 
-    def events_of(self, shots: NDArray[np.uint8], *, bit_packed: bool) -> NDArray[np.uint8]:
-        """A column for each node. Shots may leave out the last boundary nodes, and the others are ignored."""
+    def events_of(self, shots: NDArray[np.uint8], model: Model, *, bit_packed: bool) -> NDArray[np.uint8]:
+        """A column for each of the model's detectors. Boundary nodes may be left out, and are ignored."""
         least, most = self.num_nodes - len(self.boundary), self.num_nodes
         given = shots.shape[1]
         if not ((least + 7) // 8 <= given <= (most + 7) // 8 if bit_packed else least <= given <= most):
@@ -270,7 +270,7 @@ class Graph:
             events = np.zeros((len(shots), most), np.uint8)
             events[:, :given] = shots
         events[:, list(self.boundary)] = 0
-        return events
+        return np.ascontiguousarray(events[:, : model.num_detectors])
 
     def decodable(self) -> "DecodableGraph":
         """With its boundary nodes made one. Of the edges that this makes parallel, the lightest stays."""
@@ -279,7 +279,8 @@ class Graph:
             if (nodes := self._detectors(key)) and key[0] != key[1] and edge.weight != math.inf:
                 merged.add(nodes, edge, "smallest-weight")
         origin = self.origin and replace(self.origin, joint_errors=tuple(self._merged_errors(self.origin)))
-        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids, origin)
+        width = next((node + 1 for node in reversed(range(self.num_nodes)) if node not in self.boundary), 0)
+        return DecodableGraph(merged.edges, width, self.num_fault_ids, origin, self.num_nodes - width)
 
     def _detectors(self, key: Ends) -> list[int]:
         return [node for node in key if node != BOUNDARY and node not in self.boundary]
@@ -300,6 +301,7 @@ class DecodableGraph:
     num_nodes: int
     num_fault_ids: int
     origin: Origin | None
+    last_boundary_nodes: int = 0  #: They followed its nodes.
 
     @property
     def has_observables(self) -> bool:
@@ -307,6 +309,14 @@ class DecodableGraph:
         return self.num_fault_ids <= MAX_OBSERVABLES
 
     def compile(self) -> Model:
+        model = self._compile()
+        if not self.last_boundary_nodes:
+            return model
+        # Streams of 0.3.0 and before have this model.
+        former = replace(self, num_nodes=self.num_nodes + self.last_boundary_nodes)._compile()
+        return Model(model._compiled.with_former(former._compiled))
+
+    def _compile(self) -> Model:
         scale = 1 if self.origin else _scale_to_log_odds(edge.weight for edge in self.edges.values())
         if scale is not None:
             return Model.from_detector_error_model("\n".join(self._error_model_lines(scale)))
@@ -325,7 +335,7 @@ class DecodableGraph:
 
     def _error_model_lines(self, scale: float) -> Iterator[str]:
         for node, place in self.origin.coordinates.items() if self.origin else ():
-            if place:
+            if place and node < self.num_nodes:
                 yield f"detector({', '.join(map(repr, place))}) D{node}"
         if self.origin and self.origin.constant_faults and self.has_observables:
             yield "error(1) " + " ".join(f"L{fault}" for fault in self.origin.constant_faults)

@@ -82,7 +82,7 @@ class Producer(SavedOnLeaving):
         measurements, or wider than a shot without being whole shots. Append an endless shot's data readout
         with `end_shot` instead.
         """
-        if refusal := self._handle.append(as_bytes(detection_events)):
+        if refusal := self._handle.append(self._fitted(as_bytes(detection_events))):
             raise _backlog_full(refusal)
 
     def append_shots(self, shots: ArrayLike, *, bit_packed: bool = False) -> None:
@@ -91,9 +91,8 @@ class Producer(SavedOnLeaving):
         If that shot is under way, the rounds that the stream has are skipped. The nodes never seal these
         shots. So a restarted producer can always resume with `append_shots(shots[producer.position.shot :])`.
         """
-        if refusal := self._handle.append_shots(
-            as_bytes(shots, dimensions=2), packing(bit_packed=bit_packed)
-        ):
+        rows = self._fitted(as_bytes(shots, dimensions=2), bit_packed=bit_packed)
+        if refusal := self._handle.append_shots(rows, packing(bit_packed=bit_packed)):
             raise _backlog_full(refusal)
 
     def append_measurements(
@@ -132,6 +131,16 @@ class Producer(SavedOnLeaving):
         """Seals any shot under way, and ends the stream for good. Its corrections stay readable."""
         if not self._handle.seal(timeout, and_close=True):
             raise self._timed_out(timeout)
+
+    def _fitted(self, rows: NDArray[np.uint8], *, bit_packed: bool = False) -> NDArray[np.uint8]:
+        """A graph's shots may come with or without its last boundary nodes, as they may to its decoder."""
+        other = self._handle.other_width
+        if not other or rows.shape[1:] != ((other + 7) // 8 if bit_packed else other,):
+            return rows
+        width = self.model.num_detectors
+        if bit_packed:
+            return np.packbits(unpack(rows, width), axis=1, bitorder="little")
+        return np.pad(rows[:, :width], ((0, 0), (0, max(width - other, 0))))
 
     @cached_property
     def _converter(self) -> stim.CompiledMeasurementsToDetectionEventsConverter:

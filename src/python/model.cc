@@ -73,6 +73,7 @@ void bind_model(nb::module_& module) {
       .def("allows_length", &Model::allows_length)
       .def("first_detector", &first_detector)
       .def("edge_observables", &edge_observables)
+      .def("with_former", &Model::with_former)
       .def("with_windowing", &with_windowing, nb::arg().none(), nb::arg().none());
 }
 
