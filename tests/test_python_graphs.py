@@ -456,3 +456,40 @@ def test_an_edited_edge_of_a_joint_error_has_the_weight_that_it_was_given():
         decoder.add_boundary_edge(0, 0, weight, merge_strategy="replace")
         assert decoder.decode_to_edges_array([0, 0, 1, 0]).tolist()[-1] == [2, -1]
         assert decoder.decode([1, 0, 0, 0]).tolist() == [flips]
+
+
+@pytest.mark.parametrize("rule", ["plain", "correlated"])
+def test_an_edit_keeps_the_gaps_of_parallel_edges(rule):
+    circuit = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=2, rounds=3, after_clifford_depolarization=0.01
+    )
+    events, decoder = circuit.compile_detector_sampler(seed=1).sample(2000), sg.Decoder(circuit, rule=rule)
+    _, before = decoder.decode_batch(events, return_gaps=True)
+    for u, v, data in decoder.edges():
+        add = decoder.add_boundary_edge if v is None else functools.partial(decoder.add_edge, v)
+        add(u, **data, merge_strategy="replace")
+    predictions, gaps = decoder.decode_batch(events, return_gaps=True)
+    assert np.array_equal(gaps, before)
+    for shot, (prediction,) in zip(events, predictions, strict=True):
+        edges = decoder.decode_to_edges_array(shot)
+        assert prediction == sum(len(decoder.get_edge_data(*edge)["fault_ids"]) for edge in edges) % 2
+
+
+@pytest.mark.parametrize("weight", [1, -1])
+@pytest.mark.parametrize("strategy", ["smallest-weight", "independent", "keep-original", "replace"])
+def test_parallel_columns_with_other_faults_bound_the_gap(strategy, weight):
+    decoder = sg.Decoder([[1, 1, 1, 1]], weight, faults_matrix=[[1, 1, 0, 0]], merge_strategy=strategy)
+    assert np.isfinite(decoder.decode_batch([[0], [1]], return_gaps=True)[1]).all()
+
+
+def test_edges_to_two_boundary_nodes_bound_the_gap_or_are_refused():
+    decoder = sg.Decoder()
+    decoder.add_edge(0, 1, 0, 1)
+    decoder.add_edge(0, 2, None, 2)
+    decoder.set_boundary_nodes({1, 2})
+    predictions, gaps = decoder.decode_batch([[0], [1]], return_gaps=True)
+    assert (predictions.tolist(), gaps[0, 0]) == ([[0], [1]], pytest.approx(3 * gaps[1, 0], rel=0.1))
+    assert np.isfinite(gaps).all()
+    decoder.add_edge(0, 3, None, 10)
+    with pytest.raises(sg.Error, match="no gaps if parallel edges differ"):
+        decoder.decode_batch([[0] * 4], return_gaps=True)

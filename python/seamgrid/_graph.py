@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._arrays import unpack
 from seamgrid._core import EdgeSums, Error, compile_ratios
-from seamgrid._correlations import Ends, JointError, errors_for, rate
+from seamgrid._correlations import Ends, JointError, errors_for, rate, shares_of, split_error
 from seamgrid.model import Model
 
 #: The second end of an edge to the boundary.
@@ -35,6 +35,15 @@ class Edge:
     fault_ids: frozenset[int]
     weight: float
     error_probability: float = -1  #: As in PyMatching, -1 if none was given. Decoding uses only the weight.
+    #: The other fault ids of parallel edges that were merged into it, each with its weight. Gaps need them.
+    rivals: tuple[tuple[frozenset[int], float], ...] = ()
+
+    def with_rivals(self, parallel: Iterable[tuple[frozenset[int], float]]) -> Self:
+        lightest = dict(sorted(parallel, key=lambda rival: -rival[1]))
+        rivals = tuple(
+            rival for rival in lightest.items() if rival[0] != self.fault_ids and rival[1] < math.inf
+        )
+        return self if rivals == self.rivals else replace(self, rivals=rivals)
 
 
 @dataclass(frozen=True)
@@ -188,7 +197,8 @@ class Graph:
         for nodes, parallel in chances.items():
             faults = max(sorted(parallel, key=sorted), key=parallel.__getitem__)
             if chance := functools.reduce(_either, parallel.values()):
-                graph.add(list(nodes), Edge(faults, _weight(chance), chance), "disallow")
+                rivals = [(ids, _weight(each)) for ids, each in parallel.items() if 0 < each < 1]
+                graph.add(list(nodes), Edge(faults, _weight(chance), chance).with_rivals(rivals), "disallow")
         return graph
 
     @classmethod
@@ -240,7 +250,8 @@ class Graph:
             graph.add([node, node + checks], edge, merge_strategy)
         return graph
 
-    def add(self, nodes: list[int], edge: Edge, merge_strategy: str) -> None:
+    def add(self, nodes: list[int], edge: Edge, merge_strategy: str, *, is_edit: bool = False) -> None:
+        """A parallel edge that loses the merge stays as a rival, unless an edit replaces it."""
         key = _ends_of(nodes)
         if merge_strategy not in (*_MERGES, "disallow"):
             raise Error(
@@ -251,7 +262,9 @@ class Graph:
         if old := self.edges.get(key):
             if merge_strategy == "disallow":
                 raise Error(f"edge {key} already exists; give another merge_strategy to merge parallel edges")
-            edge = _MERGES[merge_strategy](old, edge)
+            kept = [edge] if is_edit and merge_strategy == "replace" else [old, edge]
+            parallel = [*old.rivals, *edge.rivals, *((each.fault_ids, each.weight) for each in kept)]
+            edge = _MERGES[merge_strategy](old, edge).with_rivals(parallel)
         self.edges[key] = edge
         self.num_nodes = max(self.num_nodes, max(nodes) + 1)
         self.num_fault_ids = max(self.num_fault_ids, max(edge.fault_ids, default=-1) + 1)
@@ -308,18 +321,27 @@ class DecodableGraph:
         """Whether its model's observables are its fault ids. Otherwise the model has none."""
         return self.num_fault_ids <= MAX_OBSERVABLES
 
+    @functools.cached_property
+    def has_rivals(self) -> bool:
+        return self.has_observables and any(edge.rivals for edge in self.edges.values())
+
+    @functools.cached_property
+    def scale(self) -> float | None:
+        """From its weights to log-odds. None if it is decoded by their ratios, in a model without rivals."""
+        return 1 if self.origin else _scale_to_log_odds(edge.weight for edge in self.edges.values())
+
     def compile(self) -> Model:
         model = self._compile()
-        if not self.last_boundary_nodes:
+        if not self.last_boundary_nodes and not self.has_rivals:
             return model
         # Streams of 0.3.0 and before have this model.
-        former = replace(self, num_nodes=self.num_nodes + self.last_boundary_nodes)._compile()
+        edges = {key: edge.with_rivals(()) for key, edge in self.edges.items()}
+        former = replace(self, edges=edges, num_nodes=self.num_nodes + self.last_boundary_nodes)._compile()
         return Model(model._compiled.with_former(former._compiled))
 
     def _compile(self) -> Model:
-        scale = 1 if self.origin else _scale_to_log_odds(edge.weight for edge in self.edges.values())
-        if scale is not None:
-            return Model.from_detector_error_model("\n".join(self._error_model_lines(scale)))
+        if self.scale is not None:
+            return Model.from_detector_error_model("\n".join(self._error_model_lines(self.scale)))
         edges = [(*key, edge.weight, self._observables(edge)) for key, edge in self.edges.items()]
         return Model(compile_ratios(self.num_nodes, self.num_fault_ids * self.has_observables, edges))
 
@@ -339,14 +361,24 @@ class DecodableGraph:
                 yield f"detector({', '.join(map(repr, place))}) D{node}"
         if self.origin and self.origin.constant_faults and self.has_observables:
             yield "error(1) " + " ".join(f"L{fault}" for fault in self.origin.constant_faults)
-        chances, targets = {}, {}
+        chances, variants = {}, {}
         for key, edge in self.edges.items():
             chance = _probability(min(max(scale * edge.weight, _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
             chances[key] = 1 if edge.error_probability == 1 and edge.weight == -math.inf else chance
+            rivals = dict(edge.rivals) if self.has_observables else {}
+            heaviest = (
+                _WEIGHT_RANGE[1] if self.origin else _CLOSE * _MEDIAN_LOG_ODDS
+            )  # Or it might count as rare.
+            weights = [min(abs(scale * weight), heaviest) for weight in rivals.values()]
+            shares = shares_of(chances[key], [*map(_probability, weights)])
             detectors = [f"D{node}" for node in key if node != BOUNDARY]
-            targets[key] = " ".join(detectors + [f"L{fault}" for fault in self._observables(edge)])
+            variants[key] = [
+                (" ".join(detectors + [f"L{fault}" for fault in faults]), share)
+                for faults, share in zip([self._observables(edge), *rivals], shares, strict=True)
+            ]
         for chance, pieces in errors_for(chances, self.origin.joint_errors if self.origin else ()):
-            yield f"error({chance!r}) {' ^ '.join(targets[piece] for piece in pieces)}"
+            for part, targets in split_error(chance, [variants[piece] for piece in pieces]):
+                yield f"error({part!r}) {' ^ '.join(targets)}"
         if self.num_nodes:
             yield f"detector D{self.num_nodes - 1}"
         if self.num_fault_ids and self.has_observables:

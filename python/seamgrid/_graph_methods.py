@@ -11,7 +11,11 @@ from seamgrid.model import Model
 
 
 def _data(edge: Edge) -> dict[str, Any]:
-    return {**vars(edge), "fault_ids": set(edge.fault_ids)}
+    return {
+        "fault_ids": set(edge.fault_ids),
+        "weight": edge.weight,
+        "error_probability": edge.error_probability,
+    }
 
 
 class GraphMethods:
@@ -117,7 +121,7 @@ class GraphMethods:
         )  # PyMatching's other "none".
         chance = -1 if error_probability is None else error_probability
         edge = Edge(frozenset(indices(faults, "fault ids")), float(weight), chance)
-        self._graph.add(indices(nodes, "nodes"), edge, merge_strategy)
+        self._graph.add(indices(nodes, "nodes"), edge, merge_strategy, is_edit=True)
         self._on_graph_changed()
 
     def _on_graph_changed(self) -> None:
