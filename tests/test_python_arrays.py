@@ -9,6 +9,7 @@ import pytest
 
 import harness
 import seamgrid as sg
+from device_circuits import echoed_repetition_code, surface_code
 
 CHECKS = np.eye(24, 25, dtype=np.uint8) + np.eye(24, 25, 1, dtype=np.uint8)
 ERRORS = np.random.default_rng(1).random((500, 25)) < 0.05
@@ -52,3 +53,38 @@ sg.Cluster({str(cluster_file)!r}).open_producer({name!r}, model).append_shots({P
     producer.append(PADDED[200:])
     producer.close()
     assert np.array_equal(predictions_of(client, name), ERRORS)
+
+
+@pytest.mark.parametrize("true", [2, 255])
+def test_append_measurements_takes_any_true_for_one(cluster_file: Path, true: int) -> None:
+    circuit, client, name = echoed_repetition_code(10), sg.Cluster(cluster_file), uuid.uuid4().hex
+    record = circuit.compile_sampler(seed=1).sample(100)
+    sweep_bits = np.random.default_rng(1).random((100, 3)) < 0.5
+    events, flips = circuit.compile_m2d_converter().convert(
+        measurements=record, sweep_bits=sweep_bits, separate_observables=True
+    )
+    odd_record, odd_sweep_bits = ((each * np.uint8(true)).view(bool) for each in (record, sweep_bits))
+    producer = client.open_producer(name, circuit)
+    assert np.array_equal(producer.append_measurements(odd_record, sweep_bits=odd_sweep_bits), flips)
+    with pytest.raises(sg.Error):
+        producer.append_measurements(record.astype(int))
+    producer.close()
+    assert np.array_equal(predictions_of(client, name), sg.Decoder(circuit).decode_batch(events))
+
+
+@pytest.mark.parametrize("shots", [2, 10, 39, 100])
+def test_transposed_events_are_refused(cluster_file: Path, shots: int) -> None:
+    circuit = surface_code(3, 5)
+    producer = sg.Cluster(cluster_file).open_producer(uuid.uuid4().hex, circuit)
+    with pytest.raises(sg.Error, match="Transpose it"):
+        producer.append(circuit.compile_detector_sampler(seed=1).sample(shots).T)
+    producer.append(np.zeros((40, 8), bool))  # Rows of rounds.
+    assert (producer.position.shot, producer.next_detector) == (8, 0)
+
+
+def test_transposed_sweep_bits_are_refused() -> None:
+    circuit = echoed_repetition_code(10)
+    device = sg.Device(circuit)
+    with pytest.raises(sg.Error, match="a row has 5 sweep bits, but the circuit has 3"):
+        device.append_measurements(circuit.compile_sampler().sample(5), sweep_bits=np.zeros((3, 5), bool))
+    assert device.position == (0, 0)

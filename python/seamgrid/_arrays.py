@@ -19,6 +19,12 @@ def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.
     return np.ascontiguousarray(array, dtype=np.uint8)
 
 
+def for_stim(values: ArrayLike) -> NDArray[np.bool_ | np.uint8]:
+    """Booleans, or bit-packed bytes. Stim misreads a true whose byte isn't 1."""
+    array = np.asarray(values)
+    return array.view(np.uint8) != 0 if array.dtype == np.bool_ else array
+
+
 def as_chances(values: ArrayLike, *, dimensions: int) -> NDArray[np.floating]:
     """The values as contiguous floats of 32 or 64 bits. Those that already are aren't copied."""
     array = np.asarray(values)

@@ -8,7 +8,7 @@ import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
-from seamgrid._arrays import as_bytes, packing, unpack
+from seamgrid._arrays import as_bytes, for_stim, packing, unpack
 from seamgrid._core import Error
 from seamgrid._saving import SavedOnLeaving
 from seamgrid.model import Model, Position
@@ -79,8 +79,9 @@ class Producer(SavedOnLeaving):
 
         The array may have any shape, and may end in mid-round or run on into later shots. Rows that can only
         be something else are refused: those as wide as a shot with its observables, or as the circuit's
-        measurements, or wider than a shot without being whole shots. Append an endless shot's data readout
-        with `end_shot` instead.
+        measurements, or wider than a shot without being whole shots. So is an array with a row for each
+        detector, unless its rows could be rounds or shots. Append an endless shot's data readout with
+        `end_shot` instead.
         """
         if refusal := self._handle.append(self._fitted(as_bytes(detection_events))):
             raise _backlog_full(refusal)
@@ -103,12 +104,16 @@ class Producer(SavedOnLeaving):
         Rows are booleans, or bit-packed `uint8`. They start at shot `position.shot`, as in `append_shots`.
         Returns each shot's measured observable flips, which the predictions should equal.
         """
-        events, observables = self._converter.convert(
-            measurements=np.asarray(measurements),
-            sweep_bits=None if sweep_bits is None else np.asarray(sweep_bits),
-            separate_observables=True,
-            bit_packed=True,
-        )
+        converter = self._converter
+        try:
+            events, observables = converter.convert(
+                measurements=for_stim(measurements),
+                sweep_bits=None if sweep_bits is None else for_stim(sweep_bits),
+                separate_observables=True,
+                bit_packed=True,
+            )
+        except ValueError as error:
+            raise Error(str(error)) from None
         self.append_shots(events, bit_packed=True)
         return unpack(observables, self.model.num_observables).view(np.bool_)
 

@@ -116,6 +116,11 @@ void bind_device(nb::module_& module) {
              const std::optional<Place>& at, bool ends_shot, bool blocks,
              const std::optional<Chances>& chances) {
             if (bits.ndim() > 1 && bits.size() != 0) self.check_row_width(bits.shape(bits.ndim() - 1));
+            if (sweep_bits && sweep_bits->ndim() > 1 && sweep_bits->size() > self.sweep_bits() &&
+                sweep_bits->shape(sweep_bits->ndim() - 1) != self.sweep_bits()) {
+              throw Error("a row has {} sweep bits, but the circuit has {} for each shot",
+                          sweep_bits->shape(sweep_bits->ndim() - 1), self.sweep_bits());
+            }
             Measurements piece = piece_of(bits, sweep_bits, at);
             if (chances) piece.flip_probabilities = {chances->data(), chances->size()};
             return append_piece(piece, blocks, [&](Duration time) {

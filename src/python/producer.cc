@@ -161,12 +161,26 @@ class ArrayProducer {
           "measurements to `append_measurements`",
           width, detectors);
     }
+    if (events.ndim() == 2 && events.shape(0) == detectors && next().second == 0 && !is_whole_piece(width)) {
+      throw Error(
+          "the array has {} rows of {} bits, and a shot has {} detectors. Transpose it if its columns are "
+          "shots, "
+          "and otherwise flatten it",
+          detectors, width, detectors);
+    }
     if (events.ndim() > 1 && detectors != 0 && width > detectors && width % detectors != 0) {
       throw Error(
           "a row has {} bits, but a shot has {} detectors. Give measurements to `append_measurements`, and "
           "flatten detection events whose rows aren't shots",
           width, detectors);
     }
+  }
+
+  /// Whether so many events are whole shots, a round or a single one.
+  bool is_whole_piece(uint64_t width) const {
+    const Model& model = cutter_.model();
+    return width % model.first_detector(cutter_.shot_length(), cutter_.shot_length()) == 0 || width == 1 ||
+           std::ranges::count(model.kinds(), width, &RoundKind::detectors) != 0;
   }
 
   ByteView after_held(const Events& events) {
