@@ -82,7 +82,7 @@ Four messages misled, and were mended with tests:
 - `estimate` without a stop rule named a temporary file, and advised three keywords that it doesn't take.
 - `analyze` of a directory without results gave only an errno.
 
-A circuit that isn't graph-like raises a plain `ValueError` from `Decoder`, where the page promised `seamgrid.Error`. The page was changed, since `circuits.py` doesn't load the compiled module.
+A circuit that isn't graph-like raises a plain `ValueError` from `Decoder`, where the page promised `seamgrid.Error`. The page was changed, since `circuits.py` doesn't load the compiled module. [The code was mended later](bug-a_refused_circuit_raises_our_error.md).
 Still terse: an error model given as `circuit` gets Stim's "Gate not found", and `Decoder("x.stim")` reads the name as a model's text.
 
 About 25 figures were compared with the journal, or between the README and the tables:

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import re
 import subprocess
 import sys
 import threading
@@ -12,6 +13,7 @@ import numpy as np
 import pymatching
 import pytest
 import sinter
+import stim
 
 import seamgrid as sg
 from harness import seamgrid
@@ -132,3 +134,39 @@ def test_sinter_collect(place: str, tmp_path: Path, request: pytest.FixtureReque
     stats = sorted(sinter.read_stats_from_csv_files(tmp_path / "stats.csv"), key=lambda row: row.decoder)
     assert [(row.decoder, row.shots) for row in stats] == [(name, 5000) for name in names]
     assert all(0 < row.errors < 500 for row in stats)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "X_ERROR(0.1) 0 \n M 0" + "\n DETECTOR rec[-1]" * 3,
+        "H 0 \n M 0 \n DETECTOR rec[-1]",
+        "M 0 \n DETECTOR rec[-2]",
+        "NO_GATE 0",
+    ],
+)
+def test_a_circuit_that_stim_refuses_raises_our_error(tmp_path, text):
+    (tmp_path / "circuit.stim").write_text(text)
+    with pytest.raises(sg.Error):
+        sg.Decoder.from_stim_circuit_file(tmp_path / "circuit.stim")
+
+
+def test_the_circuits_own_readout_noise_of_many_digits_changes_no_edge():
+    circuit = stim.Circuit.generated(
+        "surface_code:rotated_memory_z",
+        distance=5,
+        rounds=5,
+        after_clifford_depolarization=0.008,
+        before_measure_flip_probability=5 / 256,
+    )
+    circuit = stim.Circuit(re.sub(r"X_ERROR.*\n *(MR?) ", rf"\1({5 / 256}) ", str(circuit)))
+    record, decoder = circuit.compile_sampler(seed=1).sample(500), sg.Decoder(circuit)
+    events = circuit.compile_m2d_converter().convert(measurements=record, append_observables=False)
+    own, device = np.full(record.shape, 5 / 256), sg.Device(circuit, soft_readout=True)
+    device.append_measurements(record, flip_probabilities=own)
+    for shot in events:
+        hard = decoder.decode_to_edges_array(shot)
+        assert np.array_equal(
+            decoder.decode_to_edges_array(shot, measurement_flip_probabilities=own[0]), hard
+        )
+        assert np.array_equal(device.read().edges, hard)

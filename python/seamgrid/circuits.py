@@ -236,11 +236,16 @@ def error_model(circuit: stim.Circuit) -> stim.DetectorErrorModel:
     """
     try:
         return circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
-    except ValueError as error:
+    except (ValueError, IndexError) as error:
         # The rest of Stim's message advises a flag whose model no matching decoder can use.
         cause = str(error).partition("\n\n")[0]
-    _whole_errors(circuit)  # If splitting wasn't the trouble, this raises Stim's own message.
-    raise ValueError(
+    from seamgrid._core import Error  # Only a refusal needs the extension module.
+
+    try:
+        _whole_errors(circuit)
+    except (ValueError, IndexError) as error:  # Splitting wasn't the trouble.
+        raise Error(str(error)) from None
+    raise Error(
         "the circuit isn't graph-like: Stim can't split its errors into pieces of at most two detectors. "
         "Colour codes, bivariate bicycle codes and transversal CNOTs need a decoder for hypergraphs. If this "
         "should be a matching code, let each detector compare a check with its last measurement, or leave "

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
 from seamgrid._arrays import as_bytes, as_chances, packing
+from seamgrid._exact_text import exact_text
 from seamgrid._graph import Graph
 from seamgrid._graph_methods import GraphMethods
 from seamgrid.circuits import error_model
@@ -118,7 +119,10 @@ class Decoder(GraphMethods):
         rule: str | None = None,
         enable_correlations: bool | None = None,
     ) -> Self:
-        circuit = stim.Circuit(Path(stim_circuit_path).read_text(encoding="utf-8-sig"))
+        try:
+            circuit = stim.Circuit(Path(stim_circuit_path).read_text(encoding="utf-8-sig"))
+        except ValueError as error:
+            raise _core.Error(f"{stim_circuit_path}: {error}") from None
         return cls.from_stim_circuit(circuit, rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
@@ -336,7 +340,7 @@ class Decoder(GraphMethods):
         try:
             soft = idle.pop()
         except IndexError:
-            soft = _core.SoftDecoder(str(self._circuit), self._source, self.model._compiled, rule)
+            soft = _core.SoftDecoder(exact_text(self._circuit), self._source, self.model._compiled, rule)
         yield soft
         idle.append(soft)
 

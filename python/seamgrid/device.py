@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from seamgrid import _core
 from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
+from seamgrid._exact_text import exact_text
 from seamgrid._saving import is_worker
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
@@ -78,7 +79,7 @@ class Device(DeviceStream):
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         handle = _core.Device(
-            str(circuit),
+            exact_text(circuit),
             model._compiled,
             _to.options(rule),
             rounds_per_shot,
