@@ -2,7 +2,11 @@
 
 import asyncio
 import functools
+import os
 import random
+import signal
+import threading
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +18,7 @@ import stim
 import seamgrid
 import test_tutorials
 from device_circuits import events_of
-from harness import Cluster
+from harness import Cluster, paused
 from program import compare, joined, lattice_surgery
 
 Blocks = dict[str, stim.Circuit]
@@ -370,17 +374,24 @@ def test_new_noise_starts_with_the_next_use(open_run: Open) -> None:
 
 def test_new_noise_is_saved_with_the_rounds(make_cluster: Callable[..., Cluster]) -> None:
     cluster, shot = make_cluster(6, "--replicas", 3), LoudMerges()
+    # They differ only in a block that has no errors here.
+    kinds = [
+        shot.renewed.with_noise({"end": lattice_surgery.blocks(3, 0.001 + k * 1e-6, 0.25)["end"]})
+        for k in range(9)
+    ]
     with seamgrid.Cluster(cluster.file).open_program("run", shot.stale) as run:
         for merge in range(16):
-            run.set_noise(shot.renewed if merge % 2 else shot.stale)
+            run.set_noise(kinds[merge // 2] if merge % 2 else shot.stale)
             shot.append(run, merge + 1)
         with pytest.raises(seamgrid.Error, match="already have 8 kinds of new noise"):
-            run.set_noise(shot.renewed)
+            run.set_noise(kinds[8])
+        run.set_noise(kinds[0])
     del run
     cluster.down()
     cluster.up()
     cluster.kill(1)
     client = seamgrid.Cluster(cluster.file)
+    assert client.open_program("run", kinds[7]).position.block == 2 + 16 * len(shot.period)
     run = client.open_program("run", shot.stale)
     edges = shot.by_merge(run_shot(run, shot.uses[run.position.block :]))
     assert edges == [(shot.new if merge % 2 and merge < 16 else shot.old)[merge] for merge in range(24)]
@@ -396,6 +407,33 @@ def test_new_noise_is_saved_with_the_rounds(make_cluster: Callable[..., Cluster]
     client.delete_stream("run")
     with pytest.raises(seamgrid.Error, match="there is no stream"):
         client.open_consumer("run#noise-7")
+
+
+def test_a_run_resumes_with_the_same_noise_any_number_of_times(cluster_file: Path) -> None:
+    client, name, shot = seamgrid.Cluster(cluster_file), uuid.uuid4().hex, LoudMerges()
+    for merge in range(12):
+        with client.open_program(name, shot.renewed) as run:
+            shot.append(run, merge + 1)
+    assert shot.by_merge(run_shot(run, shot.uses[run.position.block :])) == shot.new
+
+
+def test_another_threads_signal_ends_set_noise_in_an_outage(make_cluster: Callable[..., Cluster]) -> None:
+    cluster, shot = make_cluster(1, "--units", 1), LoudMerges()
+    run = seamgrid.Cluster(cluster.file).open_program("run", shot.stale)
+    earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    keyboard = threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1])
+    try:
+        with paused(cluster.node(0)["pid"]):
+            start = time.monotonic()
+            keyboard.start()
+            with pytest.raises(KeyboardInterrupt):
+                run.set_noise(shot.renewed)
+            assert time.monotonic() - start < 50  # It gives up by itself after 60 s.
+    finally:
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        keyboard.join()
+        signal.signal(signal.SIGUSR1, earlier)
+    assert shot.by_merge(run_shot(run, shot.uses)) == shot.old
 
 
 def test_a_shorter_core_answers_sooner() -> None:

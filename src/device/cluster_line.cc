@@ -1,6 +1,8 @@
+#include "base/pack.h"
 #include "client/consumer.h"
 #include "client/producer.h"
 #include "device/line.h"
+#include "device/note.h"
 #include "rounds/named_model.h"
 #include "rounds/notes.h"
 
@@ -38,9 +40,10 @@ class ClusterLine final : public Line {
   std::function<void()> prepare(const Model& model) override {
     std::optional<NamedModel> named;
     if (model.bytes() != producer_->model().bytes()) {
-      named = {free_side(), model.id()};
+      named = {side_for(model.id()), model.id()};
       producer_->replace_side_stream({name_.user, side_stream_name(name_.name, named->side)}, model,
                                      [this] { prove_unfenced(); });
+      side_models_[named->side] = named->id;
     }
     return [this, named] {
       named_ = named;
@@ -67,7 +70,12 @@ class ClusterLine final : public Line {
     Past past{cursor_};
     for (const Blob& note : producer_->read_notes(saved.progress.first_needed)) {
       const std::optional<NamedModel> named = named_model(note.view());
-      named ? named_until_[named->side].store(producer_->next().round) : past.notes.push_back(note);
+      if (!named) {
+        past.notes.push_back(note);
+      } else if (!past.notes.empty()) {
+        named_until_[named->side] = unpack<Note>(past.notes.back().view()).end;  // That of the same batch.
+        side_models_[named->side] = named->id;
+      }
     }
     return past;
   }
@@ -102,7 +110,10 @@ class ClusterLine final : public Line {
   }
 
  private:
-  uint32_t free_side() {
+  /// The side stream that has the model, or else a free one.
+  uint32_t side_for(const std::string& model_id) {
+    if (const auto same = std::ranges::find(side_models_, model_id); same != side_models_.end())
+      return same - side_models_.begin();
     const Round first_needed = consumer_->saved().progress.first_needed;
     for (uint32_t side = 0; side < kSideStreams; side++) {
       if (named_until_[side] <= first_needed && !(named_ && named_->side == side)) return side;
@@ -135,6 +146,7 @@ class ClusterLine final : public Line {
   bool has_switched_ = true;  ///< The next batch mustn't be joined to the last.
   /// By side stream: the end of the last batch that names it.
   std::array<std::atomic<Round>, kSideStreams> named_until_{};
+  std::array<std::string, kSideStreams> side_models_;  ///< Their ids, where they are known.
 
   std::mutex mutex_;
   Cursor cursor_;  ///< The last that was confirmed. Guarded by it.
