@@ -348,3 +348,12 @@ def test_a_program_whose_cursor_cant_fit_gets_no_stream(cluster_file: Path) -> N
         client.open_program(name, layered_program(10, 120)[1])
     with pytest.raises(seamgrid.Error, match="there is no stream"):
         client.open_consumer(name)
+
+
+def test_a_soft_stream_refuses_gaps_and_keeps_its_device(cluster_file: Path) -> None:
+    circuit, client, name = surface_code(3, 3), seamgrid.Cluster(cluster_file), uuid.uuid4().hex
+    with client.open_device(name, circuit, soft_readout=True) as device:
+        with pytest.raises(seamgrid.Error, match="gives no gaps"):
+            client.open_consumer(name, gaps=True)
+        device.append_measurements(np.zeros(33, bool), flip_probabilities=np.full(33, 0.01))
+        assert device.read(TIMEOUT).completes_shot

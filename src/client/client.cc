@@ -245,15 +245,16 @@ std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, 
   return std::make_unique<ClusterConsumer>(open_consumer_handle(name, grid, std::move(on_readable)));
 }
 
-std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& name,
-                                                             std::optional<GridShape> grid,
-                                                             std::function<void()> on_readable) {
+std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(
+    const StreamName& name, std::optional<GridShape> grid, std::function<void()> on_readable,
+    const std::function<void(const Model&)>& check_model) {
   const std::shared_ptr<ClientState>& state = this->state();
   const Timeout timeout(Clock::now(), kCatalogTimeout);
   const std::optional<StreamRecord> stream = find(*state, name, timeout);
   if (!stream) throw StreamDeleted("there is no stream \"{}\": open its producer first", name.name);
-  auto handle = std::make_shared<ConsumerHandle>(
-      state, *stream, model_of(model_of_stream(*state, *stream, timeout)), std::move(on_readable), grid);
+  const std::shared_ptr<const Model> model = model_of(model_of_stream(*state, *stream, timeout));
+  if (check_model) check_model(*model);
+  auto handle = std::make_shared<ConsumerHandle>(state, *stream, model, std::move(on_readable), grid);
   wait_until_open(*state, *handle);
   return handle;
 }

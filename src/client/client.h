@@ -190,9 +190,10 @@ class Client {
 
   std::shared_ptr<ProducerHandle> open_producer_handle(const StreamName& name, const Model& model,
                                                        const StreamOptions& options);
-  std::shared_ptr<ConsumerHandle> open_consumer_handle(const StreamName& name,
-                                                       std::optional<GridShape> grid = {},
-                                                       std::function<void()> on_readable = {});
+  /// `check_model` may throw to refuse the stream, before anyone is fenced.
+  std::shared_ptr<ConsumerHandle> open_consumer_handle(
+      const StreamName& name, std::optional<GridShape> grid = {}, std::function<void()> on_readable = {},
+      const std::function<void(const Model&)>& check_model = {});
   /// Those that are open.
   std::vector<std::shared_ptr<StreamHandle>> handles();
 

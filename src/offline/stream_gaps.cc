@@ -1,6 +1,12 @@
 #include "offline/stream_gaps.h"
 
+#include "base/error.h"
+
 namespace seamgrid {
+
+void StreamGaps::check_model(const Model& model) {
+  if (model.steering() != Steering::kNone) throw Error("the stream has soft input, which gives no gaps");
+}
 
 std::optional<std::vector<Gap>> StreamGaps::add(const ShotPart& part) {
   const Round length = part.extent.shot_length;

@@ -10,7 +10,9 @@ namespace seamgrid {
 class StreamGaps {
  public:
   /// `rule` is the stream's.
-  StreamGaps(const Model& model, Rule rule) : kernel_model_(model), rule_(rule) {}
+  StreamGaps(const Model& model, Rule rule) : kernel_model_(model), rule_(rule) { check_model(model); }
+  /// Throws `Error` if the stream's rounds have weights of their own, which no correction shows.
+  static void check_model(const Model& model);
 
   /// Takes each of a `ShotTracker`'s parts, and returns the gap of each observable if it completes a shot.
   /// There are none for a shot that failed or was sealed, or that began before the first part. Throws as

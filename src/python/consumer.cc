@@ -60,7 +60,7 @@ std::tuple<uint64_t, Round, Round> to_tuple(const Position& at) {
 class PartConsumer {
  public:
   PartConsumer(Client& client, const StreamName& name, bool finds_gaps)
-      : consumer_(client.open_consumer_handle(name)),
+      : consumer_(client.open_consumer_handle(name, {}, {}, std::bind_front(check_model, finds_gaps))),
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
         tracker_(model_, total_in(handle().saved())),
@@ -177,6 +177,11 @@ class PartConsumer {
   }
 
  private:
+  static void check_model(bool finds_gaps, const Model& model) {
+    const ShotTracker refuses_programs(model);
+    if (finds_gaps) StreamGaps::check_model(model);
+  }
+
   size_t header_size() const { return 2 + width_; }
 
   ShotTotal total_in(const roundlog::SavedCursor& cursor) const {
