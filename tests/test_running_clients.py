@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import stim
 
 import seamgrid
 from harness import Cluster, bring_in, kill
@@ -59,6 +60,30 @@ def test_a_stream_that_makes_progress_is_saved_though_its_neighbour_is_stuck(
         finally:
             has_left.set()
         assert producers[1].acknowledged == producers[1].position.stream_round
+
+
+def test_a_sealed_shots_refusal_isnt_the_next_ones(make_cluster: Callable[..., Cluster]) -> None:
+    nodes = make_cluster(1, "--units", 1)
+    nodes.run("user", "limit", "default", "--unread_mib", 1)
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=801,
+        rounds=30_000,
+        before_round_data_depolarization=1e-4,
+        before_measure_flip_probability=1e-4,
+    )
+    producer = seamgrid.Cluster(nodes.file).open_producer("loud", circuit, core=0, rule="plain")
+    with pytest.raises(seamgrid.Error, match="seal the shot"):
+        (
+            producer.append(np.random.default_rng(1).integers(2, size=800 * 29_000, dtype=bool)),
+            producer.flush(120),
+        )
+    producer.seal()
+    producer.append(np.zeros(800, bool))
+    with contextlib.suppress(TimeoutError):  # It may wait for a reader, but it isn't hopeless.
+        producer.flush(0.5)
+    nodes.run("user", "limit", "default", "--unread_mib", 100)
+    producer.flush(120)
 
 
 def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:

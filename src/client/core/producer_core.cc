@@ -108,6 +108,8 @@ bool ProducerCore::advance(Time now) {
   const bool at_rest = state == State::kOpen || state == State::kClosed;
   const bool sealed = at_rest && status_.seals != seals_asked_;
   if (sealed || status_.state == State::kOpening) status_.last = writer_.end().last;
+  // What the nodes said of a shot that can't fit doesn't hold for the next.
+  if (sealed && !unsettled_.empty()) writer_.forget_refusals(now);
   if (sealed) status_.seals = seals_asked_;
   // The nodes' own seal moves the acknowledged position past rounds that were never saved.
   const auto is_saved = [&](const Position& end) {
