@@ -2,12 +2,13 @@
 
 **Found by:** a model that wrote none of the code, testing the streaming clients.
 
-**How it showed, and why:** The boundary node that `from_check_matrix` adds stayed in the model. Only `Decoder` padded the rows, so a stream of the same syndromes shifted each shot by one more bit, with no error.
+**How it showed, and why:** The boundary node that `from_check_matrix` adds is a detector of the model. Only `Decoder` padded the rows, so a stream of the same syndromes shifted each shot by one more bit, with no error.
 
-**Fix:** The model leaves out a graph's last boundary nodes. The wider one is its former model, so stored streams resume with it. Both kinds of stream take rows of either width, and refuse a flat piece of the other's.
+**Fix:** Such a model knows its last boundary nodes, and a producer takes shots with or without them. It refuses flattened shots and other pieces, which could mean either.
 
 **Test:** The first two tests of `tests/test_python_arrays.py`, seen failing without the fix.
 
-**Cost:** Such a graph is compiled twice.
+**Cost:** To stream such a graph in pieces, or at another length, make it with `use_virtual_boundary_node=True`.
 
-**What was weighed:** Padding in `Producer` keeps the model, but can't help a flattened array or a C++ producer.
+**What failed:** Leaving those nodes out of the model. I guessed that a detector without edges changes no correction. But it makes a second part, which guides the first under `correlated`, and so shortens the strides.
+Without it, six planar codes had 0.6% to 8% more logical errors on the same shots, such as 1,050 for 1,004. Stored streams also needed a second compilation.

@@ -1,5 +1,6 @@
 """Arrays that look right are taken as they are meant, or refused."""
 
+import pickle
 import subprocess
 import uuid
 from pathlib import Path
@@ -24,12 +25,14 @@ def predictions_of(client: sg.Cluster, name: str) -> list[np.ndarray]:
 @pytest.mark.parametrize("weights", [1, [4] + [1] * 24])
 def test_a_check_matrixs_model_streams_its_syndromes(cluster_file: Path, weights: object) -> None:
     client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
-    producer = client.open_producer(name, sg.Decoder(CHECKS, weights).model)
-    producer.append(SYNDROMES[:200])
-    producer.append(SYNDROMES[200:400].ravel())
+    model = pickle.loads(pickle.dumps(sg.Decoder(CHECKS, weights).model.with_window(core=0)))
+    producer = client.open_producer(name, model)
+    producer.append(SYNDROMES[:399])
+    producer.append(SYNDROMES[399])
     assert producer.position.shot == 400
-    with pytest.raises(sg.Error, match="leave out the graph's last boundary nodes"):
-        producer.append(PADDED[0])
+    for piece in SYNDROMES.ravel(), SYNDROMES.reshape(-1, 12):
+        with pytest.raises(sg.Error, match="use_virtual_boundary_node"):
+            producer.append(piece)
     producer.append_shots(SYNDROMES[400:450])
     producer.append(PADDED[450:480])
     producer.append_shots(np.packbits(PADDED[480:], axis=1, bitorder="little"), bit_packed=True)
@@ -37,22 +40,19 @@ def test_a_check_matrixs_model_streams_its_syndromes(cluster_file: Path, weights
     assert np.array_equal(predictions_of(client, name), ERRORS)
 
 
-def test_a_check_matrixs_stream_of_c689fd7a_keeps_its_wider_shots(cluster_file: Path) -> None:
-    client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
+def test_a_stream_of_c689fd7a_resumes_though_its_matrix_has_parallel_columns(cluster_file: Path) -> None:
+    client, name, checks = sg.Cluster(cluster_file), uuid.uuid4().hex, np.hstack([CHECKS, CHECKS[:, :1]])
     script = f"""
 import seamgrid as sg
-model = sg.Decoder({CHECKS.tolist()}).model
+model = sg.Decoder({checks.tolist()}).model
 sg.Cluster({str(cluster_file)!r}).open_producer({name!r}, model).append_shots({PADDED[:10].tolist()})
 """
     subprocess.run([harness.release("c689fd7a") / ".venv" / "bin" / "python", "-c", script], check=True)
-    producer = client.open_producer(name, sg.Decoder(CHECKS).model)
-    with pytest.raises(sg.Error, match="an earlier release stored it"):
-        producer.append(SYNDROMES[10])
+    producer = client.open_producer(name, sg.Decoder(checks).model)
     producer.append(SYNDROMES[10:100])
-    producer.append_shots(np.packbits(SYNDROMES[100:200], axis=1, bitorder="little"), bit_packed=True)
-    producer.append(PADDED[200:])
+    producer.append_shots(np.packbits(SYNDROMES[100:], axis=1, bitorder="little"), bit_packed=True)
     producer.close()
-    assert np.array_equal(predictions_of(client, name), ERRORS)
+    assert np.array_equal(predictions_of(client, name), np.pad(ERRORS, ((0, 0), (0, 1))))
 
 
 @pytest.mark.parametrize("true", [2, 255])

@@ -77,7 +77,6 @@ class Client:
     def save(self, *, already_raising: bool) -> None: ...
 
 class Producer:
-    other_width: int
     position: _Position
     next_detector: int
     rounds_per_shot: int

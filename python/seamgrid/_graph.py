@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from seamgrid._arrays import unpack
 from seamgrid._core import EdgeSums, Error, compile_ratios
 from seamgrid._correlations import Ends, JointError, errors_for, rate, shares_of, split_error
+from seamgrid._padded_model import PaddedModel
 from seamgrid.model import Model
 
 #: The second end of an edge to the boundary.
@@ -269,8 +270,8 @@ class Graph:
         self.num_nodes = max(self.num_nodes, max(nodes) + 1)
         self.num_fault_ids = max(self.num_fault_ids, max(edge.fault_ids, default=-1) + 1)
 
-    def events_of(self, shots: NDArray[np.uint8], model: Model, *, bit_packed: bool) -> NDArray[np.uint8]:
-        """A column for each of the model's detectors. Boundary nodes may be left out, and are ignored."""
+    def events_of(self, shots: NDArray[np.uint8], *, bit_packed: bool) -> NDArray[np.uint8]:
+        """A column for each node. Shots may leave out the last boundary nodes, and the others are ignored."""
         least, most = self.num_nodes - len(self.boundary), self.num_nodes
         given = shots.shape[1]
         if not ((least + 7) // 8 <= given <= (most + 7) // 8 if bit_packed else least <= given <= most):
@@ -283,7 +284,7 @@ class Graph:
             events = np.zeros((len(shots), most), np.uint8)
             events[:, :given] = shots
         events[:, list(self.boundary)] = 0
-        return np.ascontiguousarray(events[:, : model.num_detectors])
+        return events
 
     def decodable(self) -> "DecodableGraph":
         """With its boundary nodes made one. Of the edges that this makes parallel, the lightest stays."""
@@ -293,7 +294,9 @@ class Graph:
                 merged.add(nodes, edge, "smallest-weight")
         origin = self.origin and replace(self.origin, joint_errors=tuple(self._merged_errors(self.origin)))
         width = next((node + 1 for node in reversed(range(self.num_nodes)) if node not in self.boundary), 0)
-        return DecodableGraph(merged.edges, width, self.num_fault_ids, origin, self.num_nodes - width)
+        return DecodableGraph(
+            merged.edges, self.num_nodes, self.num_fault_ids, origin, self.num_nodes - width
+        )
 
     def _detectors(self, key: Ends) -> list[int]:
         return [node for node in key if node != BOUNDARY and node not in self.boundary]
@@ -314,7 +317,7 @@ class DecodableGraph:
     num_nodes: int
     num_fault_ids: int
     origin: Origin | None
-    last_boundary_nodes: int = 0  #: They followed its nodes.
+    last_boundary_nodes: int = 0  #: So many of its last nodes stood for the boundary.
 
     @property
     def has_observables(self) -> bool:
@@ -332,12 +335,10 @@ class DecodableGraph:
 
     def compile(self) -> Model:
         model = self._compile()
-        if not self.last_boundary_nodes and not self.has_rivals:
-            return model
-        # Streams of 0.3.0 and before have this model.
-        edges = {key: edge.with_rivals(()) for key, edge in self.edges.items()}
-        former = replace(self, edges=edges, num_nodes=self.num_nodes + self.last_boundary_nodes)._compile()
-        return Model(model._compiled.with_former(former._compiled))
+        if self.has_rivals:  # Streams of 0.3.0 and before have the model without them.
+            edges = {key: edge.with_rivals(()) for key, edge in self.edges.items()}
+            model = Model(model._compiled.with_former(replace(self, edges=edges)._compile()._compiled))
+        return PaddedModel(model._compiled, self.last_boundary_nodes) if self.last_boundary_nodes else model
 
     def _compile(self) -> Model:
         if self.scale is not None:

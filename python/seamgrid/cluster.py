@@ -1,5 +1,6 @@
 """The streaming client."""
 
+import copy
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -9,6 +10,7 @@ import stim
 
 from seamgrid import _core
 from seamgrid._core import Error
+from seamgrid._padded_model import PaddedModel
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid.consumer import Consumer
 from seamgrid.device import Device, _Destination
@@ -83,6 +85,11 @@ class Cluster(SavedOnLeaving):
             raise Error(
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
+        if isinstance(model, PaddedModel) and length != model.rounds:
+            raise Error(
+                "a graph that ends in boundary nodes has shots of one length. For others, make it with "
+                "`use_virtual_boundary_node=True` or `add_boundary_edge`"
+            )
         save_at_exit()
         opened = _core.Producer(
             self._handle,
@@ -96,7 +103,9 @@ class Cluster(SavedOnLeaving):
             measurements=circuit.num_measurements if circuit is not None and length == model.rounds else 0,
             low_latency=low_latency,
         )
-        return Producer(opened, Model(opened.model()), circuit)
+        stored = copy.copy(model)
+        stored._compiled = opened.model()
+        return Producer(opened, stored, circuit)
 
     def open_consumer(self, name: str, *, user: str = "", gaps: bool = False) -> Consumer:
         """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off.

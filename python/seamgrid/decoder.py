@@ -242,7 +242,7 @@ class Decoder(GraphMethods):
             )
         if self._is_from_graph:
             rows, bit_packed_shots = (
-                self._graph.events_of(rows, self.model, bit_packed=bit_packed_shots),
+                self._graph.events_of(rows, bit_packed=bit_packed_shots),
                 False,
             )
         predictions, weights, gaps = self._decode_rows(
@@ -277,7 +277,7 @@ class Decoder(GraphMethods):
             self._graph.repetitions,
         ):  # A row for each check, and a column for each time.
             events = events.T.reshape(-1)
-        return self._graph.events_of(as_bytes(events, dimensions=1)[np.newaxis], self.model, bit_packed=False)
+        return self._graph.events_of(as_bytes(events, dimensions=1)[np.newaxis], bit_packed=False)
 
     def _decode_rows(
         self,

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from seamgrid import _core
 from seamgrid._arrays import as_bytes, for_stim, packing, unpack
 from seamgrid._core import Error
+from seamgrid._padded_model import PaddedModel
 from seamgrid._saving import SavedOnLeaving
 from seamgrid.model import Model, Position
 
@@ -83,7 +84,11 @@ class Producer(SavedOnLeaving):
         detector, unless its rows could be rounds or shots. Append an endless shot's data readout with
         `end_shot` instead.
         """
-        if refusal := self._handle.append(self._fitted(as_bytes(detection_events))):
+        events = as_bytes(detection_events)
+        if isinstance(self.model, PaddedModel):
+            self.model.check_is_shots(events, self.next_detector)
+            events = self.model.padded(events, bit_packed=False)
+        if refusal := self._handle.append(events):
             raise _backlog_full(refusal)
 
     def append_shots(self, shots: ArrayLike, *, bit_packed: bool = False) -> None:
@@ -92,7 +97,9 @@ class Producer(SavedOnLeaving):
         If that shot is under way, the rounds that the stream has are skipped. The nodes never seal these
         shots. So a restarted producer can always resume with `append_shots(shots[producer.position.shot :])`.
         """
-        rows = self._fitted(as_bytes(shots, dimensions=2), bit_packed=bit_packed)
+        rows = as_bytes(shots, dimensions=2)
+        if isinstance(self.model, PaddedModel):
+            rows = self.model.padded(rows, bit_packed=bit_packed)
         if refusal := self._handle.append_shots(rows, packing(bit_packed=bit_packed)):
             raise _backlog_full(refusal)
 
@@ -136,16 +143,6 @@ class Producer(SavedOnLeaving):
         """Seals any shot under way, and ends the stream for good. Its corrections stay readable."""
         if not self._handle.seal(timeout, and_close=True):
             raise self._timed_out(timeout)
-
-    def _fitted(self, rows: NDArray[np.uint8], *, bit_packed: bool = False) -> NDArray[np.uint8]:
-        """A graph's shots may come with or without its last boundary nodes, as they may to its decoder."""
-        other = self._handle.other_width
-        if not other or rows.shape[1:] != ((other + 7) // 8 if bit_packed else other,):
-            return rows
-        width = self.model.num_detectors
-        if bit_packed:
-            return np.packbits(unpack(rows, width), axis=1, bitorder="little")
-        return np.pad(rows[:, :width], ((0, 0), (0, max(width - other, 0))))
 
     @cached_property
     def _converter(self) -> stim.CompiledMeasurementsToDetectionEventsConverter:

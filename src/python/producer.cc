@@ -33,8 +33,7 @@ class ArrayProducer {
         cutter_(handle().model(), shot_length(model, options.rounds_per_shot)),
         blocks_(options.blocks),
         saves_each_call_(options.saves_each_call),
-        measurements_(options.measurements),
-        other_width_(find_other_width(model)) {
+        measurements_(options.measurements) {
     if (saves_each_call_ && !blocks_) handle().refuse_ahead();
   }
   ArrayProducer(const ArrayProducer&) = delete;
@@ -45,8 +44,6 @@ class ArrayProducer {
 
   ProducerHandle& handle() const { return **producer_; }
   const EventCutter& cutter() const { return cutter_; }
-  /// Of a shot with the graph's last boundary nodes if the stream lacks them, or the reverse. Otherwise 0.
-  uint64_t other_width() const { return other_width_; }
   /// A seal that timed out is still under way, and the next event goes after it.
   std::pair<Position, uint64_t> next() const {
     const bool is_sealing = handle().is_sealing();
@@ -117,17 +114,6 @@ class ArrayProducer {
     return *wanted;
   }
 
-  /// A graph's last boundary nodes are detectors only in its former model.
-  uint64_t find_other_width(const Model& given) const {
-    const auto width = [](const Model& each) {
-      return each.first_detector(each.source_length(), each.source_length());
-    };
-    for (const Model* each = &given; each != nullptr; each = each->former()) {
-      if (width(*each) != width(handle().model())) return width(*each);
-    }
-    return 0;
-  }
-
   std::optional<Round> length_under_way() const {
     const std::optional<Extent> last = handle().last();
     return last && last->end().round_in_shot != 0 ? std::optional(last->shot_length) : std::nullopt;
@@ -143,12 +129,6 @@ class ArrayProducer {
     const uint64_t width = events.shape(events.ndim() - 1);
     if (width == detectors || events.size() == 0) return;
     if (events.ndim() == 1 && next().second != 0) return;  // A piece that only happens to be as long.
-    if (width == other_width_) {
-      throw Error("a row has {} bits, but a shot of this stream has {}: {}", width, detectors,
-                  width < detectors
-                      ? "an earlier release stored it, so add a 0 for each of the graph's last boundary nodes"
-                      : "leave out the graph's last boundary nodes");
-    }
     if (width == detectors + model.observable_count()) {
       throw Error(
           "a row has {} bits, as many as a shot's {} detectors and {} observables together. Leave the "
@@ -228,7 +208,6 @@ class ArrayProducer {
   const bool blocks_;
   const bool saves_each_call_;
   const uint64_t measurements_;
-  const uint64_t other_width_;
   Bytes held_;  ///< Invariant: these events follow the handle's last batch.
   Bytes scratch_;
   bool busy_ = false;
@@ -263,7 +242,6 @@ void bind_producer(nb::module_& module) {
                    })
       .def_prop_ro("next_detector", [](const ArrayProducer& self) { return self.next().second; })
       .def_prop_ro("rounds_per_shot", [](const ArrayProducer& self) { return self.cutter().shot_length(); })
-      .def_prop_ro("other_width", &ArrayProducer::other_width)
       .def_prop_ro("lookahead", [](const ArrayProducer& self) { return self.cutter().lookahead(); })
       .def_prop_ro("acknowledged", [](const ArrayProducer& self) { return self.handle().acknowledged(); })
       .def_prop_ro("taken", [](const ArrayProducer& self) { return self.handle().next().round; })
