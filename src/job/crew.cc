@@ -28,6 +28,12 @@ bool passes(const Lateness& lateness, const Policy::Bound& bound, const Lateness
          lateness.streams > bound.at(usual.streams);
 }
 
+/// Of the delays to a machine's mates: that within which it has a majority.
+Duration of_a_majority(std::vector<Duration> delays) {
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration() : delays[(delays.size() - 1) / 2];
+}
+
 }  // namespace
 
 void Crew::set_peers(const std::map<NodeId, size_t>& peers) {
@@ -52,10 +58,13 @@ void Crew::on_vitals(NodeId from, const Vitals& vitals, Time now) {
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   if (!peer.vitals) peer.back_at = now;
+  const Duration overdue = peer.vitals ? now - peer.heard_at - Policy::kBeat : Duration();
   peer.vitals = vitals;
   if (!peer.is_mate) peer.vitals->capacity *= worth_of(vitals.usual_speed);
   peer.heard_at = now;
   peer.delay = vitals.echo_us ? (now - Time(microseconds(*vitals.echo_us))) / 2 : Duration();
+  peer.worst_delay_s = std::max(peer.worst_delay_s,
+                                to_seconds(std::min(std::max(overdue, peer.delay), Policy::kLongestDelay)));
 }
 
 void Crew::on_down(NodeId node, Time now) {
@@ -75,11 +84,21 @@ Duration Crew::link_delay(Time now) const {
     if (peer.vitals && peer.is_mate)
       delays.push_back(std::max(peer.delay, now - peer.heard_at - 2 * Policy::kBeat));
   }
-  std::ranges::sort(delays);
-  return delays.empty() ? Duration() : delays[(delays.size() - 1) / 2];
+  return of_a_majority(std::move(delays));
+}
+
+void Crew::set_patience(Duration gap, Time now) {
+  const double kept = fading(gap, Policy::kDelayMemory);
+  std::vector<Duration> delays;
+  for (auto& [node, peer] : peers_) {
+    peer.worst_delay_s *= kept;
+    if (present_mate(node, now) != nullptr) delays.push_back(from_seconds(peer.worst_delay_s));
+  }
+  patience_ = std::max(Policy::kPatience, Policy::kPatiencePerDelay * of_a_majority(std::move(delays)));
 }
 
 void Crew::measure(const Sample& sample, Time now) {
+  set_patience(sample.gap, now);
   const double weight = 1 - fading(sample.gap, Policy::kLatenessMemory);
   const auto add = [&](double& mean, double value) { mean += weight * ((sample.counts ? value : 0) - mean); };
   // What fell due in a stall has waited half of it.
@@ -325,7 +344,7 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
 const Vitals* Crew::present(NodeId peer, Time now) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end() || !found->second.vitals) return nullptr;
-  return now < found->second.heard_at + Policy::kPatience ? &*found->second.vitals : nullptr;
+  return now < found->second.heard_at + patience_ ? &*found->second.vitals : nullptr;
 }
 
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {

@@ -45,6 +45,9 @@ class Crew {
   void measure(const Sample& sample, Time now);
   static double lateness_of(Duration delay, Duration prompt);
 
+  /// For how long a peer may be silent, or a stream show no progress. It is longer while most beats are late.
+  Duration patience() const { return patience_; }
+  bool has_prompt_links() const { return patience_ == TakeoverPolicy::kPatience; }
   Health health() const { return health_; }
   /// Whether a stream that is held up here would do better elsewhere.
   bool is_to_blame() const { return is_to_blame_; }
@@ -75,6 +78,11 @@ class Crew {
   /// For a beat to that peer, but for `work` and `ready`.
   Vitals vitals_for(NodeId peer, Time now) const;
   bool is_mate(NodeId peer) const { return peers_.at(peer).is_mate; }
+  /// By its last beat.
+  bool is_shunned(NodeId peer) const {
+    const std::optional<Vitals>& vitals = peers_.at(peer).vitals;
+    return vitals && vitals->health == Health::kShunned;
+  }
   /// The time of its last beat.
   Time heard_at(NodeId peer) const { return peers_.at(peer).heard_at; }
   /// Null unless the peer's beats are coming.
@@ -88,6 +96,7 @@ class Crew {
   struct Peer {
     std::optional<Vitals> vitals;  ///< Set while its link is up, from its first beat on.
     Time heard_at;
+    double worst_delay_s = 0;  ///< Of the beats that did come. It fades.
     bool is_mate = false;
     Duration delay{};  ///< One way, at its last beat.
     /// A generator that starts again has forgotten its relapses, so the others count its ends.
@@ -117,6 +126,7 @@ class Crew {
     double latest = 0;               ///< Of those that are late.
     double least_record = HUGE_VAL;  ///< Of those that are shunned.
   };
+  void set_patience(Duration gap, Time now);
   void compare_speeds(const Sample& sample, Time now);
   Census take_census(Time now) const;
   void judge(const Lateness& usual, const Census& census, const Sample& sample, Time now);
@@ -133,6 +143,7 @@ class Crew {
   Lateness lateness_;
   double busy_ = 0;
   bool has_slow_disk_ = false;
+  Duration patience_ = TakeoverPolicy::kPatience;
   Health health_ = Health::kProving;
   bool is_to_blame_ = false;
   /// It has had more than its share since before it was late. Its streams would only make the next machine

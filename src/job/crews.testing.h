@@ -166,7 +166,8 @@ class Crews {
   std::vector<NodeId> owners;
   std::deque<Machine> machines;
   std::set<std::pair<NodeId, NodeId>> cuts;
-  double loss = 0;  ///< Of the steps of hand-overs.
+  std::set<NodeId> deaf;  ///< They get no mail.
+  double loss = 0;        ///< Of the steps of hand-overs.
   bool has_started = true;
   size_t takeovers = 0;
   size_t hand_overs = 0;
@@ -197,7 +198,7 @@ class Crews {
       streams_named += (beat->claims ? beat->claims->size() : 0) + beat->hold_ups.size() + beat->votes.size();
     if (!std::holds_alternative<Beat>(mail) && std::bernoulli_distribution(loss)(dice)) return;
     loop.post_after(1ms, [this, from, to, mail] {
-      if (reaches(from, to)) machines[to].takeover->on_mail(from, mail, loop.now());
+      if (reaches(from, to) && !deaf.contains(to)) machines[to].takeover->on_mail(from, mail, loop.now());
     });
   }
 };

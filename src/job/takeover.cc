@@ -267,14 +267,13 @@ Duration Takeover::hold_up(const Peer& peer, StreamId stream) {
 
 Time Takeover::last_progress(StreamId stream, const Watch& watch) const {
   Time last = Time::min();
-  bool is_withheld = !watch.claimants.empty();
+  bool is_stranded = !watch.claimants.empty() && crew_.has_prompt_links();
   for (const NodeId node : watch.claimants) {
     const Duration held_up = hold_up(peers_.at(node), stream);
     last = std::max(last, crew_.heard_at(node) - held_up);
-    is_withheld &= held_up >= Policy::kPatience;
+    is_stranded &= held_up >= Policy::kLongestDelay && crew_.is_shunned(node);
   }
-  // New rounds don't make up for a generator's own word that the stream is held up.
-  return is_withheld ? last : std::max(last, watch.progress_at);
+  return is_stranded ? last : std::max(last, watch.progress_at);
 }
 
 bool Takeover::consider_doubtful(Time now) {
@@ -296,7 +295,8 @@ bool Takeover::consider_doubtful(Time now) {
 
 bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   const Time last = last_progress(stream.record.id, watch);
-  const Duration patience = stream.has_started || !watch.heir ? Policy::kPatience : Policy::kWhileOpening;
+  const Duration patience =
+      std::max(crew_.patience(), stream.has_started || !watch.heir ? Duration() : Policy::kWhileOpening);
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
                      (now >= last + patience || (watch.claimants.empty() && last <= watch.closed_at));
   if (now < last + patience) next_vote_ = std::min(next_vote_, last + patience);
@@ -340,7 +340,8 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
     const Vitals* const vitals = crew_.present(node, now);
     if (vitals != nullptr && vitals->is_ready(record.job_run)) {
       if (rank(node, vitals->health) < rank(self_, crew_.health()))
-        turns += stream.has_started ? Policy::kTurn : Policy::kWhileOpening;
+        turns += (stream.has_started ? Policy::kTurn : Policy::kWhileOpening) + crew_.patience() -
+                 Policy::kPatience;
     } else if (!watch.heir && node == heir) {
       turns += vitals != nullptr && !stream.has_started ? Policy::kTurnOfALoader : Policy::kTurnOfAStarter;
     }
@@ -422,8 +423,10 @@ void Takeover::send_beats(Time now) {
   for (const KnownStream* const stream : streams_.held) {
     const Duration waited = std::min(stream->spell->waited, Policy::kLongestDelay);
     const std::vector<NodeId>& replicas = stream->record.replicas;
+    const bool may_hand_over = waited < Policy::kLongestDelay && crew_.has_prompt_links();
     // Its heir's bid would meet its successor's, and each might win an end.
-    const bool is_to_blame = crew_.is_to_blame() && !hand_overs_.is_accepted(stream->record.id);
+    const bool is_to_blame =
+        crew_.is_to_blame() && !may_hand_over && !hand_overs_.is_accepted(stream->record.id);
     if (waited < Policy::kBeat || (!is_to_blame && crew_.has_majority_of(replicas, now))) continue;
     for (const NodeId node : replicas)
       beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});

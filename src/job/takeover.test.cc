@@ -18,6 +18,17 @@ struct FiveMachines : testing::Test, Crews {
     EXPECT_EQ(takeovers, streams.size());
     takeovers = hand_overs = 0;
   }
+
+  /// Every replica keeps getting new rounds.
+  void commit_for(Duration time) {
+    for (Round committed = 1; committed <= Round(time / Policy::kClientsSpeakEvery); ++committed) {
+      for (Machine& machine : machines) {
+        for (const StreamRecord& stream : streams)
+          machine.takeover->on_replica(stream.id, {committed}, loop.now());
+      }
+      run_for(Policy::kClientsSpeakEvery);
+    }
+  }
 };
 
 TEST_F(FiveMachines, EvenOutTheirWorkAndThenRest) {
@@ -361,14 +372,14 @@ struct ShortOfRoom : FiveMachines {
 };
 
 TEST_F(ShortOfRoom, FewStreamsMoveWhenAllAreOverloaded) {
-  EXPECT_LE(late_in(300s, 1.1), 0.3);
+  EXPECT_LE(late_in(300s, 1.1), 0.25);
   EXPECT_LE(takeovers, 25);
   EXPECT_LE(hand_overs, 50);
 }
 
 TEST_F(ShortOfRoom, OrWhenTheWeakMachineIsJustNeeded) {
   EXPECT_LE(late_in(300s, 1.24), 0.25);
-  EXPECT_LE(takeovers, 90);
+  EXPECT_LE(takeovers, 25);
   EXPECT_LE(hand_overs, 150);
 }
 
@@ -425,6 +436,20 @@ TEST_F(FiveMachines, LeaveAStreamToAClientThatClaimsNothing) {
   EXPECT_EQ(owners.back(), 2);
   run_for(2s);
   EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(FiveMachines, LeaveStreamsThatCommitThoughTheirGeneratorSaysThatTheyAreHeldUp) {
+  deaf = {0};
+  machines[0].delay = 1s;
+  commit_for(3s);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST_F(FiveMachines, TakeThemIfItIsShunnedAndCannotHandThemOver) {
+  loss = 1;
+  machines[0].delay = 1h;
+  commit_for(3s);
+  EXPECT_EQ(streams_on(0), 0);
 }
 
 TEST_F(FiveMachines, LeaveAStreamThatIsDone) {

@@ -19,6 +19,11 @@ struct TakeoverPolicy {
   /// A stream that has shown no progress for this long may be taken, and a generator that has sent no beat
   /// for as long is away.
   static constexpr Duration kPatience = Ms(250);
+  /// On full links, beats wait behind rounds, and each takeover adds more. So both take this many times the
+  /// worst recent delay of most peers' beats, if that is longer.
+  /// journal/bug-a_power_loss_starts_no_storm_of_takeovers.md.
+  static constexpr int kPatiencePerDelay = 4;
+  static constexpr Duration kDelayMemory = Ms(8000);
   /// For each generator before it that could take a stream, a generator waits this long.
   static constexpr Duration kTurn = Ms(150);
   /// And this long for a stream's first replica that is starting, if nobody has had the stream yet.

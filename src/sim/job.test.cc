@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/setting.testing.h"
+#include "sim/grey.testing.h"
 #include "sim/job.testing.h"
 
 namespace seamgrid::simulator {
@@ -42,6 +43,13 @@ TEST(SimulatedJob, DeliversAgainWithinTwoSecondsAsEachMachineIsLostInTurn) {
   EXPECT_GE(cluster.world.counters["job's stream taken over"], 10);
 }
 
+Duration worst_lag(Cluster& cluster, Job& job) {
+  Duration worst{};
+  for (const Stream& stream : job.streams())
+    worst = std::max(worst, cluster.world.now() - stream.due(stream.checker.delivered().round));
+  return worst;
+}
+
 /// After an outage, its backlog takes seconds to cross each link, and all else waits behind it.
 struct JobOnSlowLinks : testing::Test {
   static constexpr uint32_t kStreams = 6;
@@ -59,13 +67,6 @@ struct JobOnSlowLinks : testing::Test {
     moves = 0;
   }
 
-  Duration worst_lag() {
-    Duration worst{};
-    for (const Stream& stream : job.streams())
-      worst = std::max(worst, cluster.world.now() - stream.due(stream.checker.delivered().round));
-    return worst;
-  }
-
   Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0), {.log = {}}};
   Job job{cluster,
           {.streams = kStreams,
@@ -75,7 +76,7 @@ struct JobOnSlowLinks : testing::Test {
 };
 
 TEST_F(JobOnSlowLinks, CatchesUpWithNoStreamTakenFromALiveGenerator) {
-  cluster.await(120s, "catching up", [&] { return worst_lag() < 2s; });
+  cluster.await(120s, "catching up", [&] { return worst_lag(cluster, job) < 2s; });
   EXPECT_EQ(moves, 0);
 }
 
@@ -83,6 +84,37 @@ TEST_F(JobOnSlowLinks, StillMovesTheStreamsOfAMachineThatIsCutOff) {
   cluster.world.run_for(3s);
   const std::shared_ptr<void> cut = cluster.server(0).cut_off();
   cluster.await(3s, "its streams' takeover", [&] { return moves >= kStreams / 3; });
+}
+
+/// The job needs half of each machine's link, on which beats wait behind rounds.
+TEST(JobOnFullLinks, CatchesUpAfterAPowerLossWithNoStormOfTakeovers) {
+  constexpr uint32_t kStreams = 20;
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 2); ++seed) {
+    Cluster cluster(seed, {.nodes = 5, .log = {}, .tracing = setting("SEAMGRID_TRACE", 0) != 0});
+    Job job(cluster, {.streams = kStreams,
+                      .clocked_shots = 1'000'000,
+                      .stream = {.batch_rounds = 100, .batch_period = 100ms},
+                      .unlogged_points = 0});
+    cluster.found();
+    job.submit();
+    cluster.world.run_for(4s);
+    const uint64_t before = cluster.wires.host(0).bytes_sent;
+    cluster.world.run_for(2s);
+    const uint64_t link = cluster.wires.host(0).bytes_sent - before;
+    for (const NodeId node : cluster.nodes()) cluster.server(node).lose_power();
+    cluster.world.run_for(15s);
+    std::vector<std::shared_ptr<void>> faults;
+    for (const NodeId node : cluster.nodes()) {
+      cluster.server(node).start();
+      faults.push_back(slow_link(cluster, node, link));
+    }
+    uint64_t& moves = cluster.world.counters["job's stream taken over"] = 0;
+    EXPECT_NO_THROW(cluster.await(60s, "catching up", [&] { return worst_lag(cluster, job) < 1s; }))
+        << "seed " << seed;
+    // Each is taken once as the nodes start. The first delays come before anyone could have measured them.
+    EXPECT_LE(moves, 4 * kStreams) << "seed " << seed;
+  }
 }
 
 }  // namespace

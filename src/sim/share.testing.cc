@@ -31,6 +31,7 @@ void SimulatedShare::bid(const StreamRecord& record, std::optional<Time> last_pr
     world_.count(last_progress ? "job's stream taken over" : "job's stream handed over");
   const auto [held, is_new] = held_.try_emplace(index, cluster_, core_, stream, record, !last_progress);
   require(is_new, "a generator bids for {}, which it has", record.name);
+  bid_timeouts_[index] = TakeoverPolicy::kBidTimeout.after(bid_timeouts_[index]);
   held->second.timer = core_.loop().make_timer([this, index] { tend(index); });
   held->second.timer->set(world_.now());
 }
@@ -91,13 +92,14 @@ void SimulatedShare::tend(uint32_t index) {
     on_news_();
   }
   if (held.stopped_at || is_fenced || held.consumer.is_done() ||
-      (!held.is_open() && now > held.bid_at + TakeoverPolicy::kBidTimeout.first)) {
+      (!held.is_open() && now > held.bid_at + bid_timeouts_[index])) {
     held_.erase(index);
     return;
   }
   if (!held.is_open()) return held.timer->set(now + std::max(kHurriedTick, (now - held.bid_at) / 16));
   if (!held.opened_at) {
     held.opened_at = now;
+    bid_timeouts_.erase(index);
     stream.generator = generator_;
   }
   held.producer.feed(/*may_close=*/false);

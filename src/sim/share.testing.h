@@ -55,7 +55,8 @@ class SimulatedShare final : public Share {
   NodeId generator_ = 0;
   Time heard_at_ = world_.now();  ///< When the counts last rose.
   std::function<void()> on_news_;
-  std::map<uint32_t, Held> held_;  ///< By index.
+  std::map<uint32_t, Held> held_;              ///< By index.
+  std::map<uint32_t, Duration> bid_timeouts_;  ///< As in `RunShare`.
   Look untold_;
 };
 
