@@ -49,17 +49,34 @@ const char* JobRecord::state_name() const {
 
 std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
   const auto worth = [](const JobRun& run) {
+    const bool has_result = run.result.bytes != 0;
     // An end that doesn't give its shots is older than one that does, and so was the first.
-    return std::tuple(run.result.bytes != 0, run.has_ended(), run.shots.value_or(UINT64_MAX),
+    return std::tuple(run.shots.value_or(has_result ? UINT64_MAX : 0), has_result, run.has_ended(),
                       run.state == RunState::kDone);
   };
   for (size_t i = 0; i < other.runs.size(); ++i) {
     if (i == job.runs.size()) job.runs.push_back(other.runs[i]);
     if (job.runs[i].tag != other.runs[i].tag) return std::nullopt;
+    if (!job.runs[i].has_ended() && !other.runs[i].has_ended())
+      continue;  // Either takes up the nodes' counts.
     const bool has_same_result = job.runs[i].result.bytes != 0 && job.runs[i].result == other.runs[i].result;
     if (!has_same_result && worth(other.runs[i]) > worth(job.runs[i])) job.runs[i] = other.runs[i];
   }
+  for (JobRun& run : job.runs) {
+    if (run.is_active() && &run != &job.current())
+      std::tie(run.state, run.started_ms) = std::pair(RunState::kQueued, 0);
+  }
   return job;
+}
+
+void note_counts(JobRecords& jobs, const CountsByRun& counted) {
+  for (auto& [id, job] : jobs) {
+    for (JobRun& run : job.runs) {
+      if (run.state != RunState::kRunning || !counted.contains(run.tag)) continue;
+      const JobRun* const earlier = job.last_result_before(run);
+      run.shots = counted.at(run.tag) + (earlier != nullptr ? earlier->shots.value_or(0) : 0);
+    }
+  }
 }
 
 const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag) {

@@ -69,9 +69,11 @@ struct JobRun {
   int64_t ended_ms = 0;
   /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
-  RunRoom room;                   ///< The submitter's word, until its streams are created.
-  std::optional<uint64_t> shots;  ///< In `result`. An earlier release doesn't say.
-  bool keeps_devices = false;     ///< So that its failed shots can be drawn again.
+  RunRoom room;  ///< The submitter's word, until its streams are created.
+  /// In `result`, with its runs of splitting. An earlier release doesn't say. Before the end, see
+  /// `note_counts`.
+  std::optional<uint64_t> shots;
+  bool keeps_devices = false;  ///< So that its failed shots can be drawn again.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
             ended_ms, failure, room, shots, keeps_devices)
   bool operator==(const JobRun&) const = default;
@@ -108,14 +110,21 @@ struct JobRecord {
 };
 
 /// What two histories of a job have done between them: the longer list of runs, each with its better end.
-/// Nothing if each has a run that the other lacks.
+/// A run goes on if it is known to have counted more than that end. Nothing if each has a run that the other
+/// lacks.
 std::optional<JobRecord> merged(JobRecord job, const JobRecord& other);
 
 using JobRecords = std::map<std::string, JobRecord>;  ///< By id.
 
+/// The shots and runs of splitting that a node has saved of each run.
+using CountsByRun = std::map<RunTag, uint64_t>;
+/// A running run counts with no change to its record. This gives each the `shots` that it would end with now,
+/// for `merged` to go by.
+void note_counts(JobRecords& jobs, const CountsByRun& counted);
+
 /// Null if no job has the run.
 const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag);
-/// The size of what was submitted for the owner's jobs, and is still kept.
+/// What the owner's jobs count against the limit on models.
 uint64_t submitted_bytes(const JobRecords& jobs, const std::string& owner);
 /// Whether merging these records of other histories would change anything.
 bool would_add_to(const JobRecords& jobs, const std::vector<JobRecord>& others);

@@ -97,10 +97,11 @@ struct NodeReport {
   uint64_t longest_turn_us = 0;
   /// Of `streams_catching_up`, those that only wait to hear a majority of their replicas.
   uint32_t streams_without_quorum = 0;
+  CountsByRun counted;  ///< Of the jobs that run, for `recover`.
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
             jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes,
-            lacked_results, is_slow, longest_turn_us, streams_without_quorum)
+            lacked_results, is_slow, longest_turn_us, streams_without_quorum, counted)
 };
 
 }  // namespace seamgrid

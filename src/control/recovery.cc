@@ -304,6 +304,7 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
     if (node.reply->etcd.program > kProgramVersion)
       throw Error("node {} runs a newer program; use that one's `recover`", id);
     copies[id] = node.reply->catalog;
+    note_counts(copies[id].jobs, node.reply->report.counted);
     unlisted[id] = node.reply->report.unlisted_streams;
     lacked_results[id] = node.reply->report.lacked_results;
   }

@@ -6,7 +6,7 @@
 
 namespace seamgrid {
 
-std::vector<RunTag> JobMemory::follow(Catalog catalog) {
+std::vector<RunTag> JobMemory::follow(Catalog catalog, const CountsByRun& counted) {
   // After a restart, the node's copy may be behind.
   const Ancestry backwards = ancestry(catalog, seen);
   if (catalog.revision < seen.revision &&
@@ -15,12 +15,16 @@ std::vector<RunTag> JobMemory::follow(Catalog catalog) {
   const Ancestry forwards = ancestry(seen, catalog);
   if (forwards == Ancestry::kForeign) *this = {};
 
+  const auto has_passed = [&](uint64_t revision) {
+    return forwards == Ancestry::kDescendant ||
+           (forwards == Ancestry::kRecovered && catalog.deleted(seen.with_origin({revision})));
+  };
+  if (!has_passed(seen.revision)) note_counts(seen.jobs, counted);
   std::vector<RunTag> deleted;
   for (const auto& [id, job] : seen.jobs) {
+    // One that hasn't ended counts on, with no change to its record.
     const bool is_deleted =
-        !catalog.jobs.contains(id) &&
-        (forwards == Ancestry::kDescendant ||
-         (forwards == Ancestry::kRecovered && catalog.deleted(seen.with_origin({named_at[id]}))));
+        !catalog.jobs.contains(id) && has_passed(job.current().has_ended() ? changed_at[id] : seen.revision);
     if (forwards != Ancestry::kDescendant || is_deleted) unlisted.push_back(job);
     if (!is_deleted) continue;
     std::erase_if(unlisted, [&, &id = id](const JobRecord& kept) {
@@ -33,8 +37,10 @@ std::vector<RunTag> JobMemory::follow(Catalog catalog) {
     const auto listed = catalog.jobs.find(kept.id);
     return listed != catalog.jobs.end() && merged(listed->second, kept) == listed->second;
   });
-  std::erase_if(named_at, [&](const auto& job) { return !catalog.jobs.contains(job.first); });
-  for (const auto& [id, job] : catalog.jobs) named_at.try_emplace(id, catalog.revision);
+  std::erase_if(changed_at, [&](const auto& job) { return !catalog.jobs.contains(job.first); });
+  for (const auto& [id, job] : catalog.jobs) {
+    if (!seen.jobs.contains(id) || seen.jobs.at(id) != job) changed_at[id] = catalog.revision;
+  }
   seen = std::move(catalog);
   return deleted;
 }

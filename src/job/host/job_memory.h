@@ -6,14 +6,15 @@ namespace seamgrid {
 
 /// The jobs that a node has seen, so that it can tell a deleted one from one that a recovery has missed.
 struct JobMemory {
-  Catalog seen;                              ///< Only its metadata and its jobs.
-  std::map<std::string, uint64_t> named_at;  ///< By job: the revision at which it was first seen.
+  Catalog seen;                                ///< Only its metadata and its jobs.
+  std::map<std::string, uint64_t> changed_at;  ///< By job: the revision at which its record was last seen to.
   /// Records of an earlier history that have a run, or a run's end, which the catalog lacks.
   std::vector<JobRecord> unlisted;
-  SG_FIELDS(seen, named_at, unlisted)
+  SG_FIELDS(seen, changed_at, unlisted)
 
   /// Takes in a catalog, of which it needs what `seen` has. Returns the runs that have been deleted.
-  std::vector<RunTag> follow(Catalog catalog);
+  /// Invariant: those are only of jobs whose last state here the catalog's own history has had.
+  std::vector<RunTag> follow(Catalog catalog, const CountsByRun& counted = {});
   bool is_unlisted(RunTag run) const;
   using HoldsPiece = std::function<bool(RunTag, const std::string& id)>;
   /// `unlisted`, for `recover`. An end whose result this node never got mustn't displace the one in `jobs`.

@@ -89,6 +89,66 @@ TEST(JobMemory, OffersTheFullerEndOfAnyRunHoweverItEndedIfItHoldsItsResult) {
   }
 }
 
+/// One of two histories that parted at revision 2048.
+Catalog forked(uint64_t term, Catalog catalog) {
+  catalog.lineage.terms = {{.number = 2, .id = 20, .first_revision = 1},
+                           {.number = 3, .id = term, .first_revision = 2048}};
+  return catalog;
+}
+
+Catalog with_run(Catalog catalog, RunState state, std::optional<uint64_t> shots = {}) {
+  JobRun& run = catalog.jobs.at("job").runs[0] = {.tag = 5, .state = state, .shots = shots};
+  if (shots) run.result = {100, {std::to_string(*shots)}};
+  return catalog;
+}
+
+TEST(JobMemory, AnotherHistorysDeletionTakesOnlyWhatThatHistoryHad) {
+  const Catalog deleting = recovered_from(forked(32, at(9000, false)));
+  const auto is_deleted = [&](RunState before, RunState after) {
+    JobMemory memory;
+    memory.follow(with_run(forked(31, at(2000, true)), before));
+    memory.follow(with_run(forked(31, at(3000, true)), after));
+    const bool deletes = !memory.follow(deleting).empty();
+    EXPECT_NE(deletes, memory.is_unlisted(5));
+    return deletes;
+  };
+  EXPECT_TRUE(is_deleted(RunState::kDone, RunState::kDone));
+  EXPECT_FALSE(is_deleted(RunState::kRunning, RunState::kDone));
+  EXPECT_FALSE(is_deleted(RunState::kRunning, RunState::kRunning));
+}
+
+TEST(JobMemory, OffersARunThatHasCountedMoreThanAnotherHistorysEnd) {
+  for (const auto& [term, counted, is_offered] :
+       {std::tuple(32, 8000, true), {32, 600, false}, {31, 8000, false}}) {
+    JobMemory memory;
+    memory.follow(with_run(forked(31, at(3000, true)), RunState::kRunning));
+    const Catalog ended = recovered_from(with_run(forked(term, at(9000, true)), RunState::kCancelled, 600));
+    memory.follow(ended, {{5, counted}});
+    EXPECT_EQ(would_add_to(ended.jobs, memory.unlisted), is_offered) << term << ", " << counted;
+  }
+}
+
+TEST(JobMemory, ARunThatHasCountedMoreThanItsEndGoesOnAndTheNextWaitsAgain) {
+  Catalog ended = with_run(forked(32, at(4000, true)), RunState::kCancelled, 600);
+  ended.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kRunning});
+  for (const uint64_t revision : {3000, 5000}) {
+    for (const uint64_t counted : {500, 8000}) {
+      Catalog running = with_run(forked(31, at(revision, true)), RunState::kRunning);
+      note_counts(running.jobs, {{5, counted}});
+      const Catalog rebuilt = rebuild_catalog({{0, running}, {1, ended}}, recovery_base(5000)).catalog;
+      const JobRecord& job = rebuilt.jobs.at("job");
+      EXPECT_EQ(job.current().tag, counted > 600 ? 5 : 6);
+      EXPECT_EQ(std::ranges::count_if(job.runs, &JobRun::is_active), 1);
+      for (const Catalog& own : {running, ended}) {
+        JobMemory memory;
+        memory.follow(own);
+        memory.follow(rebuilt, {{5, counted}});
+        EXPECT_THAT(memory.unlisted, IsEmpty());
+      }
+    }
+  }
+}
+
 TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {
   Catalog own = at(2000, true);
   own.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kDone});

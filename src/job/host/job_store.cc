@@ -56,7 +56,8 @@ JobStore::JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir
       pieces_(self, device_keepers(cluster), files_, peers, std::move(down)),
       memory_(read_memory(files_)),
       progress_(read_progress(files_)),
-      loop_(threads.repeat([this] { return step(); })) {}
+      loop_(threads.repeat([this] { return step(); })),
+      saver_(threads.repeat([this] { return save_progress(); })) {}
 
 Blob JobStore::bytes_for(const PutJobPiece& put) const {
   if (!put.source) return put.bytes;
@@ -111,6 +112,7 @@ void JobStore::add_to(NodeStatus& status) {
   report.job_pieces_awaited = lack.awaited;
   report.jobs_problem = std::move(lack.problem);
   report.lacked_results.assign(lack.results.begin(), lack.results.end());
+  report.counted = counted();
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
   report.unlisted_jobs = memory_.offer(
@@ -136,6 +138,15 @@ JobsProgress JobStore::progress() const {
   return progress_;
 }
 
+CountsByRun JobStore::counted() const {
+  CountsByRun counts;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [run, progress] : progress_) {
+    for (const PointProgress& point : progress.points) counts[run] += point.done();
+  }
+  return counts;
+}
+
 void JobStore::follow_catalog() {
   std::optional<Catalog> news = catalog_.read([&](const IndexedCatalog& catalog) -> std::optional<Catalog> {
     if (std::exchange(revision_, catalog->revision) == catalog->revision) return std::nullopt;
@@ -145,8 +156,9 @@ void JobStore::follow_catalog() {
   });
   if (!news) return;
   const Catalog& seen = memory_.seen;
-  has_news_ |= news->jobs != seen.jobs || news->members != seen.members || news->founding != seen.founding;
-  std::ranges::copy(memory_.follow(*std::move(news)), std::back_inserter(deleted_));
+  has_news_ |= news->jobs != seen.jobs || news->members != seen.members || news->founding != seen.founding ||
+               news->lineage.terms != seen.lineage.terms;
+  std::ranges::copy(memory_.follow(*std::move(news), counted()), std::back_inserter(deleted_));
 }
 
 Duration JobStore::step() try {
@@ -164,7 +176,6 @@ Duration JobStore::step() try {
   for (const RunTag run : deleted) fs::remove_all(files_.folder_of(run));
   if (Clock::now() >= next_cleaning_) clean(known_);
   pieces_.step(known_.seen, has_news, follows);
-  save_progress(known_.seen.jobs);
   if (!is_memory_saved_ && fs::exists(files_.directory())) {
     replace_file(files_.directory() / kMemory, bytes_of(write_record(known_)));
     is_memory_saved_ = true;
@@ -197,14 +208,19 @@ void JobStore::clean(const JobMemory& memory) {
   std::erase_if(uploads_, [&](const auto& upload) { return !unnamed_since_.contains(upload.first); });
 }
 
-void JobStore::save_progress(const JobRecords& jobs) {
+Duration JobStore::save_progress() try {
   std::map<RunTag, std::string> records;
   {
+    const std::lock_guard memory_lock(memory_mutex_);
+    // Only those that came before the look at the catalog, which may have changed again since.
+    const CountsByRun runs = counted();
+    follow_catalog();
     const std::lock_guard lock(mutex_);
-    std::erase_if(progress_, [&](const auto& entry) {
-      const JobRecord* const job = job_with_run(jobs, entry.first);
-      return job == nullptr || job->run(entry.first)->has_ended();
-    });
+    for (const RunTag run : runs | std::views::keys) {
+      const JobRecord* const job = job_with_run(memory_.seen.jobs, run);
+      if (revision_ != 0 && (job == nullptr || job->run(run)->has_ended()) && !memory_.is_unlisted(run))
+        progress_.erase(run);
+    }
     for (const RunTag run : std::exchange(unsaved_, {})) {
       if (progress_.contains(run)) records[run] = write_record(progress_.at(run));
     }
@@ -213,6 +229,10 @@ void JobStore::save_progress(const JobRecords& jobs) {
     make_directories(files_.folder_of(run));
     replace_file(files_.folder_of(run) / kProgress, bytes_of(record));
   }
+  return kStep;
+} catch (const std::exception& error) {
+  spdlog::warn("can't save the jobs' counts: {}", error.what());
+  return kCleanEvery;
 }
 
 }  // namespace seamgrid

@@ -44,7 +44,8 @@ class JobStore {
   /// Needs `memory_mutex_`.
   void follow_catalog();
   void clean(const JobMemory& memory);
-  void save_progress(const JobRecords& jobs);
+  CountsByRun counted() const;
+  Duration save_progress();
 
   const UserLimits default_limits_;
   const JobFiles files_;
@@ -53,7 +54,7 @@ class JobStore {
   const std::function<bool()> follows_catalog_;
   JobPieces pieces_;
 
-  std::mutex memory_mutex_;  ///< Guards the four below.
+  std::mutex memory_mutex_;  ///< Guards the four below, and is taken before `mutex_`.
   JobMemory memory_;
   uint64_t revision_ = 0;
   bool has_news_ = true;  ///< For the thread.
@@ -72,6 +73,7 @@ class JobStore {
   std::map<RunTag, Duration> unnamed_since_;  ///< By that clock.
   Time next_cleaning_;
   const std::unique_ptr<Repeater> loop_;
+  const std::unique_ptr<Repeater> saver_;  ///< Of the progress, which mustn't wait for a fetch.
 };
 
 }  // namespace seamgrid
