@@ -125,6 +125,8 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
+  const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
+  if (std::ranges::any_of(entries, is_split)) return ClusterVersion::k5;
   if (failures.per_point != 0) return ClusterVersion::k4;
   const auto is_new = [](const Entry& stored) { return suits_no_stream(stored.entry); };
   return std::ranges::any_of(entries, is_new) ? ClusterVersion::k3 : ClusterVersion::k2;

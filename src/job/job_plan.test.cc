@@ -67,6 +67,14 @@ TEST(JobPlan, OfTheSecondReleaseRunsWhateverThisProgramsVersion) {
   EXPECT_THROW(load([](JobPlan& plan, JobPlan::Entry&) { plan.program = "9.0.0"; }), Error);
 }
 
+TEST(JobPlan, ThatSplitsIsKeptFromGeneratorsOfTheEarlierMethod) {
+  JobPlan plan{.entries = {{}}};
+  EXPECT_EQ(plan.needs(), ClusterVersion::k2);
+  plan.entries.push_back({{.estimator = Estimator::kSplitting}});
+  plan.failures.per_point = 1;
+  EXPECT_EQ(plan.needs(), ClusterVersion::k5);
+}
+
 /// Of one logged point, with a stream for each rule.
 JobPlan overlapping(const std::vector<StopRules>& rules) {
   JobPlan plan{.record = R"({"name": "test", "scale": 1})", .devices = {{}}};
