@@ -56,7 +56,7 @@ struct PointProgress {
 
   /// It only rises.
   uint64_t done() const { return shots + split_runs; }
-  /// A node isn't told of every point.
+  /// A large run's points reach a node a part at a time.
   bool is_told() const { return unlogged.size() != 0 || logged.size() != 0; }
 };
 
@@ -125,9 +125,7 @@ struct SurveyJobs {
   RunTag run = 0;  ///< 0 for all.
   std::optional<StreamSighting::Detail> streams;
   bool progress = false;
-  /// With `progress` and no `streams`, the node otherwise asks the lead's for the points that it isn't told
-  /// of.
-  bool only_own = false;
+  bool only_own = false;  ///< Only nodes of earlier releases heed it.
   /// Only these of the streams, in order. Earlier releases give all.
   std::optional<std::vector<uint32_t>> indices;
   SG_FIELDS(run, streams, progress, only_own, indices)

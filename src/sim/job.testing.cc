@@ -27,8 +27,10 @@ Blob stored_plan(const JobOptions& options) {
                                 .metadata = R"({"rounds": null})",
                                 .decoder = "simulated"};
   JobPlan plan{.seconds = options.seconds, .record = R"({"name": "simulated", "scale": 1})"};
-  for (uint32_t i = 0; i < options.clocked_points + options.unlogged_points; i++) {
+  const uint32_t counted_points = options.clocked_points + options.unlogged_points;
+  for (uint32_t i = 0; i < counted_points + options.split_points; i++) {
     JobPlan::Entry& entry = plan.entries.emplace_back(i < options.clocked_points ? clocked : unlogged);
+    if (i >= counted_points) entry.entry = {.estimator = Estimator::kSplitting, .max_relative_error = 0};
     std::tie(entry.strong_id, entry.device) = std::pair(fmt::format("point{}", i), i);
     plan.devices.push_back({0, shots.model_id(), shots.model().version()});
   }
@@ -153,7 +155,7 @@ void Job::check_counts(const std::vector<Tally>& counts, bool is_interrupted) {
   for (size_t point = 0; point < clocked.size() && !is_interrupted; point++)
     require_equal(counts.at(point), clocked[point], point);
   const bool is_cut_short = options_.seconds || is_interrupted;
-  for (uint32_t point = options_.clocked_points; point < counts.size(); point++) {
+  for (uint32_t point = options_.clocked_points; point + options_.split_points < counts.size(); point++) {
     Tally unlogged;
     while (unlogged.shots != options_.unlogged.max_shots && unlogged.errors != options_.unlogged.max_errors &&
            !(is_cut_short && unlogged.shots == counts[point].shots)) {

@@ -16,6 +16,7 @@ struct JobOptions {
   uint32_t clocked_points = 1;
   uint32_t unlogged_points = 1;
   std::optional<double> seconds;  ///< With this, the unlogged points' counts are any true prefix.
+  uint32_t split_points = 0;      ///< They come last, and never end by themselves.
 };
 
 /// One job, with a `JobSeat` on each node. It requires that the job ends with an undisturbed run's counts.

@@ -10,6 +10,7 @@ namespace seamgrid::simulator {
 namespace {
 
 constexpr Duration kShotTime = 5ms;
+constexpr Duration kSplitTime = 100ms;
 constexpr HostId kNoServer = 9999;
 constexpr const char* kProgress = "progress";
 
@@ -80,10 +81,6 @@ class JobSeat::Host final : public HostMachine {
       }
     }
     return progress;
-  }
-
-  JobSurvey survey(const Member& node, const SurveyJobs& wanted, Duration) override {
-    return ask(seat_.job_, seat_.server_, process_, node.id, wanted);
   }
 
  private:
@@ -197,7 +194,17 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
     return network_->connect(is_refused ? Wires::address_of(kNoServer) : address);
   }
 
+  /// A lead names a run again at each visit.
+  void split(const RangeLease& lease) {
+    if (!splitting_.emplace(lease.point, lease.first).second) return;
+    process->after(kSplitTime, [this, lease] {
+      splitting_.erase({lease.point, lease.first});
+      results_.push_back({lease, {}, SplitOutcome{.per_shot = 1e-9, .seconds = to_seconds(kSplitTime)}});
+    });
+  }
+
   void count(const RangeLease& lease) {
+    if (lease.split_size != 0) return split(lease);
     Tally tally;
     while (tally.shots < lease.shots && tally.errors != lease.max_errors)
       tally.errors += Job::is_error(lease.point, lease.first + tally.shots++) ? 1 : 0;
@@ -214,6 +221,7 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
   Server& server_;
   const std::unique_ptr<Network> network_;
   Time decoding_until_;
+  std::set<std::pair<uint32_t, uint64_t>> splitting_;
   std::vector<RangeResult> results_;
   std::optional<ClientCore> core_;
   std::optional<JobGenerator> generator_;

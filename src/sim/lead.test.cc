@@ -35,15 +35,14 @@ struct Led {
     await(limit, "the job's end", [&] { return job.is_over(); });
     return job.record().state;
   }
-  /// As `job wait` and the status page get it, or with `only_own` as the node has it.
-  JobProgress progress_on(NodeId node, bool only_own = false) {
-    const SurveyJobs wanted{.run = job.planned().tag, .progress = true, .only_own = only_own};
+  JobProgress progress_on(NodeId node) {
+    const SurveyJobs wanted{.run = job.planned().tag, .progress = true};
     return unpack<JobSurvey>(job.seat(node)->host().answer({Caller::Role::kNode}, wanted))
         .progress[wanted.run];
   }
   Duration await_more_shots(NodeId node) {
-    return await(30s, "more shots", [&, before = progress_on(node, true).total().shots] {
-      return progress_on(node, true).total().shots > before;
+    return await(30s, "more shots", [&, before = progress_on(node).total().shots] {
+      return progress_on(node).total().shots > before;
     });
   }
 
@@ -241,7 +240,7 @@ TEST(SimulatedLead, ChargesATimedRunNothingForAnOutage) {
   EXPECT_NEAR(shots(true) / shots(false), 1, 0.2);
 }
 
-TEST(SimulatedLead, TellsANodeOnlyItsOwnPointsThatHaveChangedAndAnyNodeGivesUsersAll) {
+TEST(SimulatedLead, TellsANodeOnlyThePointsThatHaveChangedAndAnyNodeGivesUsersAll) {
   constexpr uint32_t kNodes = 20;
   constexpr uint32_t kPoints = 60;  // Of each kind.
   Led led({.nodes = kNodes, .replicas = 3}, {.streams = 1,
@@ -254,20 +253,12 @@ TEST(SimulatedLead, TellsANodeOnlyItsOwnPointsThatHaveChangedAndAnyNodeGivesUser
   led.cluster.world.run_for(8s);
   led.job.points_told.clear();
   led.cluster.world.run_for(5s);
-  std::map<NodeId, uint64_t> replicas;
-  for (const auto& [id, stream] : led.cluster.status().catalog.streams) {
-    for (const NodeId node : stream.replicas) replicas[node]++;
-  }
-  std::vector<size_t> keepers(2 * kPoints);
   for (NodeId node = 1; node < kNodes; node++) {
     // The unlogged points are done, so only the clocked ones are told, once a second.
-    EXPECT_LE(led.job.points_told[node], 5 * replicas[node]) << "node " << node;
-    EXPECT_GE(led.job.points_told[node], replicas[node]) << "node " << node;
-    const JobProgress own = led.progress_on(node, true);
-    for (size_t point = 0; point < own.points.size(); point++) keepers[point] += own.points[point].is_told();
+    EXPECT_LE(led.job.points_told[node], 5 * kPoints) << "node " << node;
+    EXPECT_GE(led.job.points_told[node], kPoints) << "node " << node;
+    EXPECT_EQ(std::ranges::count_if(led.progress_on(node).points, &PointProgress::is_told), 2 * kPoints);
   }
-  for (size_t point = kPoints; point < keepers.size(); point++)
-    EXPECT_THAT(keepers[point], testing::AnyOf(LeadPolicy::kKeepers - 1, LeadPolicy::kKeepers));
   const JobProgress all = led.progress_on(kNodes - 1);
   EXPECT_EQ(std::ranges::count_if(all.points, [](const auto& point) { return point.shots != 0; }),
             2 * kPoints);

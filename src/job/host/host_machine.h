@@ -34,9 +34,6 @@ class HostMachine {
   virtual JobsProgress progress() const = 0;
   /// The disk's free bytes beyond its reserve.
   virtual uint64_t room() const = 0;
-
-  /// On that node's control port. Throws `Error`.
-  virtual JobSurvey survey(const Member& node, const SurveyJobs& wanted, Duration timeout) = 0;
 };
 
 }  // namespace seamgrid

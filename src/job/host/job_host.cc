@@ -47,7 +47,7 @@ nlohmann::ordered_json JobHost::jobs_json() {
   catalog_.read([&](const IndexedCatalog& catalog) {
     std::ranges::copy(catalog->jobs | std::views::values, std::back_inserter(jobs));
   });
-  return jobs_page(jobs, whole_progress(0), [this](RunTag run, const JobFile& file) {
+  return jobs_page(jobs, machine_->progress(), [this](RunTag run, const JobFile& file) {
     return join_pieces(file, [&](const std::string& id) {
       if (const std::optional<Blob> piece = machine_->piece(run, id)) return *piece;
       throw Unavailable("{}", kLacksPiece);
@@ -66,10 +66,7 @@ void JobHost::check_may_see(const Caller& caller, RunTag run) const {
 JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   JobSurvey found;
   if (wanted.streams) found.streams = sightings(wanted);
-  // Whoever wants the streams asks every node.
-  if (wanted.progress)
-    found.progress =
-        wanted.streams || wanted.only_own ? own_progress(wanted.run) : whole_progress(wanted.run);
+  if (wanted.progress) found.progress = progress_of(wanted.run);
   return found;
 }
 
@@ -90,30 +87,9 @@ std::vector<StreamSighting> JobHost::sightings(const SurveyJobs& wanted) const {
   return found;
 }
 
-JobsProgress JobHost::own_progress(RunTag run) const {
+JobsProgress JobHost::progress_of(RunTag run) const {
   JobsProgress progress = machine_->progress();
   std::erase_if(progress, [&](const auto& entry) { return run != 0 && entry.first != run; });
-  return progress;
-}
-
-JobsProgress JobHost::whole_progress(RunTag run) {
-  JobsProgress progress = own_progress(run);
-  const std::optional<NodeId> lead = lead_.get();
-  const std::map<NodeId, Member> members = catalog_.head().members;
-  if (!lead || lead == self_ || !members.contains(*lead)) return progress;
-  // Its own may be old too, as of a point whose streams have moved away. With few nodes, none can be.
-  const auto is_whole = [](const auto& entry) {
-    return std::ranges::all_of(entry.second.points, &PointProgress::is_told);
-  };
-  if (cluster_.replicas == 0 && std::ranges::all_of(progress, is_whole)) return progress;
-  try {
-    const SurveyJobs wanted{.run = run, .progress = true, .only_own = true};
-    for (const auto& [tag, leads] :
-         machine_->survey(members.at(*lead), wanted, HostPolicy::kAskLeadTimeout).progress)
-      progress[tag].merge(leads);
-  } catch (const Error& error) {
-    spdlog::debug("can't ask the lead's node for the counts: {}", error.what());
-  }
   return progress;
 }
 

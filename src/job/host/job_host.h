@@ -36,10 +36,8 @@ class JobHost final : public JobService {
   void check_may_see(const Caller& caller, RunTag run) const;
   JobSurvey survey(const SurveyJobs& wanted);
   std::vector<StreamSighting> sightings(const SurveyJobs& wanted) const;
-  /// Of that run, or with 0 of all. The points that the node isn't told of come from the lead's, if it
-  /// answers.
-  JobsProgress whole_progress(RunTag run);
-  JobsProgress own_progress(RunTag run) const;
+  /// Of that run, or with 0 of all.
+  JobsProgress progress_of(RunTag run) const;
 
   void handle(const GeneratorPulse& pulse);
   void handle(const SavedProgress& progress) { machine_->add_progress(progress.run, progress.news); }

@@ -48,10 +48,6 @@ class LocalHostMachine final : public HostMachine {
   JobsProgress progress() const override { return store_.progress(); }
   uint64_t room() const override { return store_.files().room(); }
 
-  JobSurvey survey(const Member& node, const SurveyJobs& wanted, Duration timeout) override {
-    return peers_.ask<JobSurvey>(node, JobRequest(wanted), timeout);
-  }
-
  private:
   OsThreads threads_;
   const ControlClient peers_;

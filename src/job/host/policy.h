@@ -13,8 +13,6 @@ struct HostPolicy {
   static constexpr Duration kIdleStep = Ms(100);
   /// Working out a generator's part of the catalog takes at most one part in so many of the time.
   static constexpr int kRestsPerEffort = 10;
-  /// For the lead's node, which has all points. `job wait` gives a node a second.
-  static constexpr Duration kAskLeadTimeout = Ms(500);
 
   // The generator's process.
 

@@ -3,28 +3,11 @@
 #include "job/lead/policy.h"
 
 namespace seamgrid {
-namespace {
-
-/// A point's keepers are spread evenly over the members, and so over their racks.
-bool keeps(const Briefing::Seat& seat, uint32_t point) {
-  const size_t place = (seat.place + point) % seat.members;
-  return place * LeadPolicy::kKeepers % seat.members < LeadPolicy::kKeepers;
-}
-
-}  // namespace
 
 void Briefing::Run::untell() {
   counting = 0;
-  for (auto& [point, told] : points) told = 0;
-}
-
-void Briefing::choose_points(const LedRun& led, const Seat& seat, Run& run) {
-  if (std::exchange(run.seat, seat) == seat) return;
-  run.counting = 0;
-  for (uint32_t point = 0; point < led.planned()->points.size(); ++point) {
-    if (seat.gets_all || (led.unlogged().contains(point) && keeps(seat, point)))
-      run.points.try_emplace(point);
-  }
+  taken.reset();
+  told.clear();
 }
 
 ProgressNews Briefing::tell(const LedRun& led, Run& run, size_t& bytes) {
@@ -32,7 +15,9 @@ ProgressNews Briefing::tell(const LedRun& led, Run& run, size_t& bytes) {
   ProgressNews news = ProgressNews::of(progress);
   // Those that it was told longest ago come first, in case they can't all go before the next count.
   std::vector<std::pair<uint64_t, uint32_t>> changed;
-  for (const auto& [point, told] : run.points) {
+  run.told.resize(progress.points.size());
+  for (uint32_t point = 0; point < run.told.size(); ++point) {
+    const uint64_t told = run.told[point];
     SG_CHECK(told <= led.countings());
     if (told < led.changed_at(point)) changed.emplace_back(told, point);
   }
@@ -40,18 +25,17 @@ ProgressNews Briefing::tell(const LedRun& led, Run& run, size_t& bytes) {
   for (const auto& [told, point] : changed) {
     if (bytes == 0) return news;
     bytes -= std::min(bytes, news.add(progress, point));
-    run.points.at(point) = led.countings();
+    run.told[point] = led.countings();
   }
   run.counting = led.countings();
   return news;
 }
 
-void Briefing::write(const LedRuns& runs, const Seat& seat, Visit& visit) {
+void Briefing::write(const LedRuns& runs, Visit& visit) {
   visit.follower = follower_;
   std::vector<std::pair<uint64_t, RunTag>> behind;
   for (const auto& [tag, led] : runs) {
     Run& run = runs_[tag];
-    choose_points(led, seat, run);
     visit.runs[tag].heard = run.heard;
     if (run.is_known && run.counting < led.countings()) behind.emplace_back(run.turn, tag);
   }
@@ -67,7 +51,7 @@ void Briefing::write(const LedRuns& runs, const Seat& seat, Visit& visit) {
   has_more_ = bytes == 0;
 }
 
-void Briefing::on_reply(const LedRuns& runs, const VisitReply& reply) {
+void Briefing::on_reply(const VisitReply& reply) {
   if (std::exchange(follower_, reply.follower) != reply.follower) on_lost();
   for (auto& [tag, run] : runs_) {
     const auto answered = reply.runs.find(tag);
@@ -77,11 +61,7 @@ void Briefing::on_reply(const LedRuns& runs, const VisitReply& reply) {
     }
     run.is_known = true;
     run.heard = answered->second.until;
-    const std::vector<PlannedRun::StreamPlace>& places = runs.at(tag).planned()->places;
-    for (const StreamSighting& stream : answered->second.streams) {
-      if (stream.index < places.size() && run.points.try_emplace(places[stream.index].point).second)
-        run.counting = 0;
-    }
+    run.taken = run.counting;
   }
 }
 

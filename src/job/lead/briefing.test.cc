@@ -36,7 +36,7 @@ struct Briefed : testing::Test {
   /// Returns how many streams and points it carried.
   size_t visit(Loss loss = Loss::kNone) {
     Visit visit;
-    briefing.write(runs, {1, 2}, visit);
+    briefing.write(runs, visit);
     const Visit::Run& run = visit.runs.at(kRun);
     VisitReply reply{.lead = lead, .follower = follower};
     if (loss != Loss::kVisit) {
@@ -47,7 +47,7 @@ struct Briefed : testing::Test {
     if (loss != Loss::kNone) return briefing.on_lost(), 0;
     const VisitReply::Run& changes = reply.runs.at(kRun);
     runs.at(kRun).on_changes(changes);
-    briefing.on_reply(runs, reply);
+    briefing.on_reply(reply);
     return changes.streams.size() + changes.progress.points.size() +
            (run.progress ? run.progress->points.size() : 0);
   }
@@ -63,7 +63,7 @@ struct Briefed : testing::Test {
     const JobProgress& progress = *known.progress(kRun);
     ASSERT_EQ(progress.points.size(), kPoints);
     for (uint32_t point = 0; point < kPoints; ++point) {
-      ASSERT_EQ(progress.points[point].is_told(), shots.contains(point)) << point;
+      ASSERT_TRUE(progress.points[point].is_told()) << point;
       ASSERT_EQ(progress.points[point].shots, shots.contains(point) ? shots.at(point) : 0) << point;
     }
   }
@@ -80,7 +80,7 @@ struct Briefed : testing::Test {
 
 TEST_F(Briefed, OnlyWhatHasChangedTravels) {
   for (uint32_t point = 0; point < kPoints; point += 2) add_shots(point);
-  EXPECT_EQ(settle(), shots.size() * 2);
+  EXPECT_EQ(settle(), shots.size() + kPoints);
   expect_all_told();
   EXPECT_EQ(settle(), 0U);
   for (int times = 0; times < 5; ++times) add_shots(6);
@@ -135,12 +135,12 @@ TEST(Briefing, RunsThatNeverFitInOneVisitTakeTurnsBothWays) {
       led.count();
     }
     Visit visit;
-    briefing.write(runs, {.gets_all = true}, visit);
+    briefing.write(runs, visit);
     std::map<RunTag, uint64_t> heard;
     for (const auto& [run, word] : visit.runs) heard[run] = word.heard;
     VisitReply reply{.lead = 1, .follower = 1};
     known.add_changes(heard, reply);
-    briefing.on_reply(runs, reply);
+    briefing.on_reply(reply);
     EXPECT_TRUE(reply.has_more && (turn == 1 || briefing.has_more()));
     for (const auto& [run, word] : visit.runs) {
       if (word.progress && !word.progress->points.empty()) told_at[run] = turn;

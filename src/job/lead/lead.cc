@@ -19,11 +19,13 @@ void Lead::step(const GeneratorState& state) {
   const bool has_majority = roster_.is_majority(roster_.size());
   if (has_majority && runs_.size() == catalog_->stream_counts.size()) able_at_ = now;
   holds_ = now < able_at_ + LeadPolicy::kTimeout && !keeps_failing();
-  const bool counts = now >= counted_at_ + LeadPolicy::kCountEvery;
-  if (counts) counted_at_ = now;
   for (auto& [tag, run] : runs_) {
-    if (state.starts.contains(tag))
-      run.note_time(now - state.starts.at(tag), has_majority && !roster_.ready_for(tag).empty());
+    const bool counts = is_count_due(tag) && majority_has_counts(tag);
+    if (counts) counted_at_.at(tag) = now;
+    if (state.starts.contains(tag)) {
+      run.note_time(now - state.starts.at(tag),
+                    has_majority && !is_count_due(tag) && !roster_.ready_for(tag).empty());
+    }
     if (!counts) continue;
     run.count();
     run.note_pace(roster_.pace_of(tag), roster_.share_of_decoding(tag));
@@ -33,6 +35,16 @@ void Lead::step(const GeneratorState& state) {
   for (const auto& [node, contact] : contacts_)
     visit_if_due(node, is_opening ? LeadPolicy::kVisitEveryWhileOpening : LeadPolicy::kVisitEvery);
   if (has_majority) steps_.step(*catalog_, now);
+}
+
+bool Lead::is_count_due(RunTag run) const {
+  return stepped_at_ >= counted_at_.at(run) + LeadPolicy::kCountEvery;
+}
+
+bool Lead::majority_has_counts(RunTag run) const {
+  return roster_.is_majority(std::ranges::count_if(contacts_, [&](const auto& contact) {
+    return contact.second.briefing.has_taken(run, runs_.at(run).countings());
+  }));
 }
 
 void Lead::follow(const GeneratorState& state, Time now) {
@@ -48,11 +60,13 @@ void Lead::follow(const GeneratorState& state, Time now) {
     }
     steps_.on_ended(at->second);
     for (auto& [node, contact] : contacts_) contact.briefing.forget(at->first);
+    counted_at_.erase(at->first);
     at = runs_.erase(at);
   }
   for (const auto& [tag, planned] : state.runs) {
     SG_CHECK(catalog_->is_active(tag));
     runs_.try_emplace(tag, planned, dealer_);
+    counted_at_.try_emplace(tag, now);
   }
 }
 
@@ -75,8 +89,7 @@ void Lead::visit(NodeId node) {
   contact.visited_at = loop_.now();
   Visit visit{
       .lead = instance_, .number = contact.awaited = ++visits_, .holds = holds_, .leases = deal(node)};
-  const auto place = static_cast<size_t>(std::distance(contacts_.begin(), contacts_.find(node)));
-  contact.briefing.write(runs_, {place, contacts_.size(), node == self_}, visit);
+  contact.briefing.write(runs_, visit);
   for (auto& [tag, run] : visit.runs)
     run.wants_needs = catalog_->stream_counts.at(tag) < runs_.at(tag).planned()->streams.size();
   outbox_.to_follower(node, std::move(visit));
@@ -88,8 +101,8 @@ std::vector<RangeLease> Lead::deal(NodeId node) {
   RangeDealer::Taker taker{node, std::max(report->load.cores, 1U)};
   for (const auto& [id, job] : catalog_->jobs) {
     const RunTag tag = job.current().tag;
-    if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !job.current().cancelling &&
-        report->runs.contains(tag) && report->runs.at(tag).is_ready)
+    if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !is_count_due(tag) &&
+        !job.current().cancelling && report->runs.contains(tag) && report->runs.at(tag).is_ready)
       taker.runs.insert(tag);
   }
   std::map<std::string, uint32_t> weights;
@@ -113,7 +126,7 @@ void Lead::on_reply(NodeId from, VisitReply reply) {
   Contact& contact = contacts_.at(from);
   if (reply.number != contact.awaited) return;
   contact.awaited = 0;
-  contact.briefing.on_reply(runs_, reply);
+  contact.briefing.on_reply(reply);
   if (reply.has_more || contact.briefing.has_more()) visit(from);
 }
 

@@ -19,6 +19,9 @@ struct GeneratorState {
 /// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
 /// leads at once only waste work. One that can't act, for want of a majority or of some run's plan or because
 /// it keeps failing or stalling, no longer *holds* the generators: it turns no other lead away.
+///
+/// Invariant: what it tells any node of a run is at most one count ahead of what a majority has. While the
+/// next count waits for that, the run is dealt nothing, and charged no time.
 class Lead {
  public:
   struct Outbox {
@@ -48,6 +51,9 @@ class Lead {
   };
 
   void follow(const GeneratorState& state, Time now);
+  /// As of the last step.
+  bool is_count_due(RunTag run) const;
+  bool majority_has_counts(RunTag run) const;
   void visit_if_due(NodeId node, Duration every);
   void visit(NodeId node);
   std::vector<RangeLease> deal(NodeId node);
@@ -68,7 +74,7 @@ class Lead {
   bool holds_ = true;
   Time able_at_ = loop_.now();  ///< When it last could act, or began.
   Time stepped_at_ = loop_.now();
-  Time counted_at_ = loop_.now();
+  std::map<RunTag, Time> counted_at_;  ///< Invariant: one for each of `runs_`.
 };
 
 }  // namespace seamgrid

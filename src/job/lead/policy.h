@@ -24,8 +24,6 @@ struct LeadPolicy {
   static constexpr Duration kCountEvery = JobPolicy::kCountEvery;
   /// About the most counts in one message, so that no other mail waits long. The next follows at once.
   static constexpr size_t kMostMailBytes = size_t{128} << 10;
-  /// So many nodes save the count of an unlogged point, besides the lead's own.
-  static constexpr size_t kKeepers = 7;
   /// A point that has counted nothing new is told again once its time left has changed by this share.
   static constexpr double kChangeOfTimeLeft = 0.02;
   /// A stream is behind if the cursor that the lead has is older than this, beyond its window.

@@ -42,7 +42,8 @@ AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nod
   end.result =
       machine.save_result(nodes, run.tag, bytes_of(write_record(results.stored(), ClusterVersion::k2)));
   end.shots = 0;
-  for (const auto& [id, point] : results.tallies.points) *end.shots += point.tally.shots;
+  for (const auto& [id, point] : results.tallies.points)
+    *end.shots += point.tally.shots + point.split.finished;
   return end;
 }
 
