@@ -110,8 +110,8 @@ double HandOvers::work() const {
 }
 
 double HandOvers::most_load_elsewhere(double own_work) const {
-  return own_work / crew_.capacity() *
-         (1 - (crew_.is_busy() || crew_.health() == Health::kLate ? Policy::kSlackWhenBusy : Policy::kSlack));
+  return own_work / crew_.capacity() /
+         (1 + (crew_.is_busy() || crew_.health() == Health::kLate ? Policy::kSlackWhenBusy : Policy::kSlack));
 }
 
 void HandOvers::offer(NodeId to, const StreamOffer& offer, Time now) {

@@ -35,7 +35,9 @@ void Shedding::set_cells(Cells cells) {
 
 void Shedding::on_mail(NodeId from, const RoomRequest& request, const std::vector<RunTag>& ready, Time now) {
   if (request.choices.empty() || crew_.health() != Health::kFit) return send_(from, RoomAnswer{});
-  const double capacity = crew_.capacity_to_take() / crew_.worth_of(request.usual_speed);
+  // It is the asker's only way into this cell, which a little noise in its speed mustn't close.
+  const double capacity = std::min(crew_.capacity(), crew_.capacity_to_take() * (1 + Policy::kSlack)) /
+                          crew_.worth_of(request.usual_speed);
   const double work = hand_overs_.work();
   const auto chosen = std::ranges::find_if(request.choices, [&](const RoomRequest::Choice& choice) {
     return work + choice.work < request.most_load * capacity &&
@@ -68,6 +70,7 @@ void Shedding::review(Time now) {
   const std::vector<NodeId>& home = cells_[cells_.index_of(self_)];
   if (const NodeId mate = home[requests_ % home.size()]; mate != self_ && crew_.is_busy()) {
     RoomRequest request = request_for(mate, now);
+    request.most_load = hand_overs_.most_load_elsewhere(hand_overs_.work());
     request.most_even_load = HUGE_VAL;
     if (!request.choices.empty()) send_(mate, request);
   }
@@ -121,8 +124,9 @@ RoomRequest Shedding::request_for(NodeId newcomer, Time now) const {
   if (crew_.health() == Health::kShunned || streams_.promised.size() >= PlacementPolicy::kMostMoves)
     return {};
   const double work = hand_overs_.work();
+  // A stand-in may get as full as this machine is, since its mates have the room.
   RoomRequest request{
-      .most_load = hand_overs_.most_load_elsewhere(work),
+      .most_load = work / crew_.capacity() * (1 + Policy::kSlackWhenBusy),
       .most_even_load = crew_.even_share(work, now) / crew_.capacity() * (1 - Policy::kSlackOfCells),
       .usual_speed = crew_.usual_speed()};
   std::vector<KnownStream*> held = streams_.held;

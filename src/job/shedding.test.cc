@@ -78,7 +78,7 @@ TEST_F(FiveCells, EvenOutALostRackAndTwoSlowMachinesAndTheirReturn) {
   for (NodeId id = 0; id < 5; ++id) start(id);
   machines[6].stopped_in_100_ms = machines[12].stopped_in_100_ms = {};
   takeovers = 0;
-  EXPECT_LT(fullest_after(30s), 1 / (1 - Policy::kSlack));
+  EXPECT_LT(fullest_after(30s), 1 + Policy::kSlack);
   EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), kMachines);
   fullest_after(30s);  // Those that were slow ask for their whole share only by degrees.
   EXPECT_EQ(takeovers + moves_in(5s), 0);

@@ -157,8 +157,8 @@ struct TakeoverPolicy {
   static constexpr Duration kPromiseLifetime = Ms(20'000);
   /// A stream with less than this part of its machine's work isn't worth all that.
   static constexpr double kLeastShareToShed = 0.015;
-  /// Cells are evened out less than machines, since each stand-in adds links.
-  static constexpr double kSlackOfCells = 0.1;
+  /// Cells are evened out no finer than this, since each stand-in adds links.
+  static constexpr double kSlackOfCells = 0.06;
   /// Each stream that it names has at most this part of the last one's work.
   static constexpr double kChoiceStep = 0.75;
 

@@ -21,8 +21,12 @@ struct VirtualMachines : testing::Test {
   };
 
   explicit VirtualMachines(NodeId nodes = 5, uint32_t units = 4, uint32_t racks = 0,
-                           uint32_t streams = kStreams)
-      : nodes(nodes), units(units), racks(racks), streams(streams) {
+                           uint32_t streams = kStreams, uint64_t first_seed = 0)
+      : nodes(nodes),
+        units(units),
+        racks(racks),
+        streams(streams),
+        seed(setting("SEAMGRID_FIRST_SEED", first_seed)) {
     cluster.found();
     job.submit();
     cluster.await(10s, "the streams", [&] { return !job.streams().back().lags.empty(); });
@@ -56,7 +60,7 @@ struct VirtualMachines : testing::Test {
   const uint32_t units;
   const uint32_t racks;
   const uint32_t streams;  ///< More have the same work between them.
-  const uint64_t seed = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seed;
   Cluster cluster{seed,
                   {.nodes = nodes,
                    .replicas = nodes > 5 ? 5U : 0U,
@@ -115,11 +119,12 @@ TEST_F(VirtualMachines, ThatAreHalfAsFastGetFewerStreams) {
   EXPECT_LE(hand_overs, 6);
 }
 
-struct TwoCells : VirtualMachines {
-  TwoCells() : VirtualMachines(10, 1) {}
+struct TwoCells : VirtualMachines, testing::WithParamInterface<uint64_t> {
+  TwoCells() : VirtualMachines(10, 1, 0, kStreams, GetParam()) {}
 };
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoCells, testing::Values(0, 501));
 
-TEST_F(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
+TEST_P(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
   for (const NodeId node : cluster.nodes()) ASSERT_EQ(streams_on(node), 3) << node;
   for (const NodeId node : {3, 4}) cluster.server(node).lose_power();
   late_in(8s);
@@ -127,11 +132,12 @@ TEST_F(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
   EXPECT_LE(hand_overs, 6) << "three would do";
 }
 
-struct FiveRacks : VirtualMachines {
-  FiveRacks() : VirtualMachines(10, 1, 5, 2 * kStreams) {}
+struct FiveRacks : VirtualMachines, testing::WithParamInterface<uint64_t> {
+  FiveRacks() : VirtualMachines(10, 1, 5, 2 * kStreams, GetParam()) {}
 };
+INSTANTIATE_TEST_SUITE_P(Seeds, FiveRacks, testing::Values(0, 502));
 
-TEST_F(FiveRacks, ACellThatHasLostOneMachineAndShunsAnotherShedsStreams) {
+TEST_P(FiveRacks, ACellThatHasLostOneMachineAndShunsAnotherShedsStreams) {
   const auto fault = stutter(cluster, 4, 40ms, 100ms);
   for (const NodeId node : {0, 1}) cluster.server(node).lose_power();
   late_in(6s);
