@@ -154,4 +154,4 @@ Do 25 machines hold now? Both causes need several busy cells.
 The others had one idle core before any fault. The median lag was 36 ms and the p99 12 s, and 150 million offers of a round were refused. Nothing was wrong.
 Units took 50 cores on the 24 machines whose logs came back, against 41 on 25 of Zen 5. The report was lost, with the last machine's files.
 
-The question stands, so it is asked once more, of the final code.
+The question stands, so it is asked once more, of the final code. That run, on Zen 4 again, also fell behind and refused rounds, with a p99 of 463 ms. Nothing was wrong. A regression isn't excluded.
