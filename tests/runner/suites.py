@@ -22,6 +22,7 @@ PATIENT_MODULES = ("decode", "grid", "log", "model", "noise", "rounds", "sim")
 GIVE_WAY = ["nice", "-n", "19"]
 # Or each process that imports NumPy and SciPy spins two threads for every core, 8 s of CPU on 32.
 ONE_BLAS_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
+STARTS_CLUSTERS = {"make_cluster", "bug_script"}
 # These check statistics, for minutes each under the thread sanitizer. Other tests run the same threads.
 LONG_AND_COVERED = ":".join(
     f"Splitting.{start}*"
@@ -92,7 +93,7 @@ def pytests(costs: Costs) -> Iterator[Entry]:
         @pytest.hookimpl(trylast=True)
         def pytest_collection_modifyitems(self, items: list[pytest.Function]) -> None:
             for item in items:
-                is_apart = python_name(item.nodeid) in costs or "make_cluster" in item.fixturenames
+                is_apart = python_name(item.nodeid) in costs or STARTS_CLUSTERS & {*item.fixturenames}
                 groups[python_name(item.nodeid if is_apart else item.location[0])].append(item.nodeid)
 
     with redirect_stdout(io.StringIO()) as listing:

@@ -1,0 +1,59 @@
+"""Each script in bugs/open shows a known issue by an assertion. Those in bugs/replaced must pass."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import RELEASES, release
+
+BUGS = Path(__file__).with_name("bugs")
+TIME_LIMIT_S = 900
+
+
+class BrokenPromise(Exception):
+    """A script ended by an assertion, and not by any other error."""
+
+
+KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", raises=BrokenPromise)
+FOLDERS = {"open": [KNOWN], "replaced": []}
+if "SEAMGRID_QUIET_MACHINE" in os.environ:
+    FOLDERS["timed"] = [KNOWN]  # They compare lags and shares of the cores.
+SCRIPTS = [
+    pytest.param(script, id=script.stem, marks=marks)
+    for folder, marks in FOLDERS.items()
+    for script in sorted(BUGS.glob(f"{folder}/*.py"))
+]
+
+
+@pytest.mark.parametrize("bug_script", SCRIPTS)
+def test_it_is_fixed(bug_script: Path, tmp_path: Path) -> None:
+    environment = {
+        **os.environ,
+        **{variable: str(release(commit)) for commit, variable in RELEASES.items()},
+        "PYTHONPATH": f"{BUGS / 'labs'}:{BUGS.parent}",
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+    }
+    with (
+        (tmp_path / "errors").open("w") as errors,
+        subprocess.Popen(
+            ["env", "--default-signal=INT", sys.executable, bug_script],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stderr=errors,
+            start_new_session=True,
+        ) as process,
+    ):
+        for limit_s, ending in ((TIME_LIMIT_S, signal.SIGINT), (30, signal.SIGKILL)):
+            try:
+                process.wait(limit_s)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, ending)  # An interrupted script stops its nodes.
+    said = (tmp_path / "errors").read_text(errors="replace")
+    if process.returncode == 1 and re.search("^AssertionError", said.rpartition("Traceback (")[2], re.M):
+        raise BrokenPromise(said)
+    assert process.returncode == 0, said
