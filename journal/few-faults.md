@@ -36,3 +36,5 @@ No sample tells the two functions apart. Only a proof about the rule could, and 
 `splitting_finds_faults_that_mislead_by_guidance` builds such a case. The decoder's model has correlations that the noise lacks, so that one fault makes ten links of a chain look likely.
 Splitting gives 1.8e-18 for 1e-16. Trying each chain with its strongest guide would find that one, but not the same with two guides.
 We have no such case with a model that is true to its noise.
+
+That case [was fixed later](bug-splitting_finds_faults_that_mislead_by_guidance.md), with any number of guides.

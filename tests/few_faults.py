@@ -70,14 +70,18 @@ def one_failing_pair(p: float, chance: float) -> tuple[stim.Circuit, stim.Detect
     return circuit_of(model, dropped), model, pairs[kept]
 
 
+def _one_round_of_distance_13() -> stim.DetectorErrorModel:
+    return stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=13, rounds=1, before_round_data_depolarization=4e-4
+    ).detector_error_model(decompose_errors=True)
+
+
 def four_trusted_links() -> tuple[stim.Circuit, stim.DetectorErrorModel, float]:
     """Returns the same for a surface code and a repetition code, both of distance 13.
 
     The decoder takes four links of the second to be so unlikely that they outweigh the other nine.
     """
-    patch = stim.Circuit.generated(
-        "surface_code:rotated_memory_z", distance=13, rounds=1, before_round_data_depolarization=4e-4
-    ).detector_error_model(decompose_errors=True)
+    patch = _one_round_of_distance_13()
     first, chance = patch.num_detectors, 1e-4
     ends = ["L0", *(f"D{first + i}" for i in range(12)), ""]
 
@@ -87,3 +91,27 @@ def four_trusted_links() -> tuple[stim.Circuit, stim.DetectorErrorModel, float]:
         return stim.DetectorErrorModel("\n".join(lines))
 
     return circuit_of(model([chance] * 13)), model([1e-7] * 4 + [2e-3] * 9), chance**4
+
+
+def falsely_guided_links(guides: int, is_joined: bool) -> tuple[stim.Circuit, stim.DetectorErrorModel, float]:
+    """The same two codes, which a rare error may join. The chance is only a lower bound of the rate.
+
+    The decoder believes that ten links mostly fail with a guide. So the guides and the other three defeat it.
+    """
+    patch = _one_round_of_distance_13()
+    first, chance, guide_chance = patch.num_detectors, 1e-4 * guides, 1e-4 * 15 ** (guides - 1)
+    ends = ["L0", *(f"D{first + i}" for i in range(12)), ""]
+    links = [f"{ends[i]} {ends[i + 1]}" for i in range(13)]
+    backers = [f"D{first + 12 + 2 * i} D{first + 13 + 2 * i}" for i in range(guides)]
+    lines = [str(line) for line in patch if line.type == "error"]
+    lines += [f"error({chance}) {link}" for link in links[3:]]
+    lines += [f"error({guide_chance}) {backer}" for backer in backers]
+    observed = next(line for line in lines if line.endswith("L0") and "^" not in line).split()[1]
+    lines += [f"error(1e-8) {observed} {ends[1]}"] * is_joined
+    noise = stim.DetectorErrorModel("\n".join(lines + [f"error({chance}) {link}" for link in links[:3]]))
+    lines += [f"error({chance / 100}) {link}" for link in links[:3]]
+    lines += [f"error({chance}) {link} ^ {backers[i % guides]}" for i, link in enumerate(links[3:])]
+    model = stim.DetectorErrorModel("\n".join(lines))
+    events = np.isin(np.arange(model.num_detectors), [first + 2, *range(first + 12, model.num_detectors)])
+    assert not Decoder(model).decode_batch(events[None])[0, 0], "the guides and three links don't fail"
+    return circuit_of(noise), model, guide_chance**guides * chance**3

@@ -83,12 +83,13 @@ def test_all_of_a_small_patch_counts_beside_a_noisy_one(is_joined: bool, tmp_pat
 
 
 def test_many_harmless_faults_hide_no_failure(tmp_path: Path) -> None:
-    codes = Codes()
-    for chance in [3e-4] + [8e-5] * 80:
-        codes.add([chance] * 5)
-    harmless = itertools.pairwise(itertools.islice(codes.detectors, 40))
-    codes.lines += [f"error(0.3) {one} {other}" for one, other in harmless]
-    assert_near(estimate(tmp_path, {"dem": str(codes)}), codes.rate_of_first(81))
+    """No detector of the observable sees Z errors. Without them, 140 counted errors gave 4.7e-7."""
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=5, rounds=30, before_round_data_depolarization=0.125
+    )
+    biased = str(memory).replace("DEPOLARIZE1(0.125)", "PAULI_CHANNEL_1(0.0002, 0, 0.1)")
+    circuit = biased.replace("MR ", "MR(0.0002) ").replace("\nM ", "\nM(0.0007) ")
+    assert_near(estimate(tmp_path, {"circuit": circuit}), 4.7e-7)
 
 
 def test_dead_qubits_end_no_warming(tmp_path: Path) -> None:
@@ -109,28 +110,10 @@ def test_erasures_hide_no_failure_by_other_errors(tmp_path: Path) -> None:
     assert point["splitting"]["relative_error"] < 0.1
 
 
-@pytest.mark.parametrize("guides", [1, 2])
-def test_faults_that_mislead_by_guidance_count(guides: int, tmp_path: Path) -> None:
-    """The decoder believes that ten links of thirteen mostly fail together with a guide."""
-
-    def run(name: str, noisy: float) -> Any:
-        noise, model = Codes(), Codes()
-        for codes, chances in ((noise, [1e-3] * 13), (model, [1e-5] * 3 + [1e-3] * 10)):
-            links = codes.add(chances)
-            codes.add([noisy if codes is noise else 0.003] * 13)
-            codes.join()
-            for first in range(guides):
-                guide = " ".join(itertools.islice(codes.detectors, 2))
-                codes.lines.append(f"error(0.001) {guide}")
-                if codes is model:
-                    codes.lines += [f"error(0.001) {link} ^ {guide}" for link in links[3 + first :: guides]]
-        (tmp_path / name).mkdir()
-        circuit = str(few_faults.circuit_of(stim.DetectorErrorModel(str(noise))))
-        return estimate(tmp_path / name, {"circuit": circuit, "decoder_dem": str(model)})
-
-    alone, beside = run("alone", 0), run("beside", 0.003)
-    assert alone["per_shot"] > 3 * majority_fails(13, 0.003)
-    assert beside["per_shot_high"] > alone["per_shot_low"]
+@pytest.mark.parametrize(("guides", "is_joined"), [(1, False), (1, True), (2, True)])
+def test_faults_that_mislead_by_guidance_count(guides: int, is_joined: bool, tmp_path: Path) -> None:
+    noise, model, chance = few_faults.falsely_guided_links(guides, is_joined)
+    assert estimate(tmp_path, {"circuit": str(noise), "decoder_dem": str(model)})["per_shot_high"] > chance
 
 
 @pytest.mark.parametrize("seed", range(8, 20))
