@@ -43,6 +43,11 @@ class Ensemble:
         self.inner = self.inner_edges(slab)
         self.heralds = {edge for edge in result if self.part(edge) == HERALDS}
         self.partners, self.cost = cache(self.find_partners), cache(self.find_cost)
+        self.has_far_backers = any(
+            abs(model.round_of[edge[0]] - model.round_of[backer[0]]) > 2
+            for edge, offers in self.graph.offers.items()
+            for backer in offers
+        )
         counts: dict[int, int] = defaultdict(int)
         self.keys = {}
         for edge in self.graph.order:
@@ -167,10 +172,11 @@ class Ensemble:
         parts = [part for part in ((B, A), (A, B))[number // 2 % 2] if part in self.guides]
         parts = parts * 2 if len(parts) == 2 else parts * (4 if parts[0] in self.graph.tangled else 1)
         result = {edge for edge in self.heralds if edge[0] in slab.detectors}
+        outside = {edge for edge in self.result if self.has_far_backers and edge[0] not in slab.detectors}
         for step, part in enumerate(parts):
             factor, most, weights = mix(4 * number + step) >> 16 | 1, 5 if step else 7, {}
             for edge in (edge for edge in edges if self.part(edge) == part):
-                weight = self.weight(edge, result)
+                weight = min(self.weight(edge, result), self.weight(edge, outside))
                 weight -= 4 if weight < self.start_weight(edge) else 1
                 nudge = self.keys[edge] * factor % 2**16 // 256 * (2 * most + 1) // 256 - most
                 weights[edge] = min(max(weight + nudge, 1), 100)

@@ -154,7 +154,7 @@ struct Ensemble::State {
     free_edges(region, begin, std::min(region.end + kSpareRounds, graph->kinds.rounds()));
     if (freed.empty()) return;
     splicer.start(*graph, observable, result, freed);
-    trials.start(*graph, slab, begin, defects);
+    trials.start(*graph, slab, begin, defects, splicer.known());
     for (int done = 0; done < effort.trials;) {
       allow_interruption(Pause::kInLongGrowth);
       for (int i = 0; i < kTrialsInTurn; i++, done++) splicer.add_trial(begin, trials.next());

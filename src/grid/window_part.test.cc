@@ -90,7 +90,7 @@ class GridTest : public testing::Test {
   void use_model(const std::string& dem) {
     noisy_.emplace(compile_noisy_model(dem, "test"));
     // No grid matches, but stored streams still bring such graphs.
-    if (noisy_->model.version() == kMatchedVersion) noisy_->model = Model(*noisy_->model.former());
+    while (noisy_->model.is_matched()) noisy_->model = Model(*noisy_->model.former());
     model_.emplace(noisy_->model);
   }
 

@@ -9,6 +9,7 @@
 #include "model/graph/round_noise.h"
 #include "model/hubs.h"
 #include "model/limits.h"
+#include "model/revised.h"
 #include "model/windowing.h"
 
 namespace seamgrid {
@@ -191,8 +192,8 @@ NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Editi
 NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {
   try {
     NoisyModel compiled = compile(text, wanted);
-    compiled.model = matched_if_mostly_hubs(compiled.model);
-    if (compiled.model.version() == kMatchedVersion) compiled.former_noise = compiled.noise;
+    compiled.model = revised_if_backers_are_far(matched_if_mostly_hubs(compiled.model));
+    if (compiled.model.version() != kModelVersion) compiled.former_noise = compiled.noise;
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

@@ -12,6 +12,7 @@ class Splicer {
  public:
   /// `graph` must last until `finish`.
   void start(const Graph& graph, uint32_t observable, RoundsView result, std::span<const SlabEdge> freed);
+  const KnownEdges& known() const { return known_; }
   /// Takes a trial's edges, which begin at this round of the slab.
   void add_trial(uint32_t first_round, RoundsView edges);
   /// Splices the bests with each other. Returns by how much their scores differ, if there are two.

@@ -5,7 +5,8 @@
 
 namespace seamgrid::ensemble {
 
-void Trials::start(const Graph& graph, const Slab& slab, size_t first, RoundsView defects) {
+void Trials::start(const Graph& graph, const Slab& slab, size_t first, RoundsView defects,
+                   const KnownEdges& known) {
   constexpr size_t kMostPositionsTogether = 1 << 17;
   graph_ = &graph;
   first_ = first;
@@ -14,12 +15,54 @@ void Trials::start(const Graph& graph, const Slab& slab, size_t first, RoundsVie
   kernel_.start_batch(graph.model.kernel_tables(), /*matches=*/false);
   SG_CHECK(kernel_.add_window(window_, defects));
   kernel::State& state = kernel_.state();
+  find_outer_offers(known);
   together_ = state.positions() <= kMostPositionsTogether ? 2 : 1;
   if (together_ == 2) SG_CHECK(kernel_.add_window(window_, defects));
   static_cast<kernel::Steps&>(*this) = *state.steps;
   weigh_plainly_ = std::exchange(weigh, weigh_nudged);
   state.steps = this;
   kernel_.observe([this](const HalfPass&, const kernel::State&) { half_pass_++; });
+}
+
+void Trials::find_outer_offers(const KnownEdges& known) {
+  has_outer_offers_ = false;
+  if (graph_->model.model().version() != kRevisedVersion) return;
+  const kernel::State& state = kernel_.state();
+  const SlabKinds& kinds = graph_->kinds;
+  const size_t end = first_ + window_.rounds();
+  for (size_t round = first_; round < end; round++) {
+    const RoundKind& kind = kinds[round];
+    for (EdgeIndex e = 0; e < kind.first_absent(); e++) {
+      const PartSet guides = graph_->guides[index_of(kind.edges[e].part)];
+      Weight least = NamedOffers::kNone;
+      for (const Backer& backer : kind.backers_of(e)) {
+        const size_t its = round + backer.round_offset;  // One before the slab wraps around.
+        if ((its < first_ || (its >= end && kinds.has(its))) && backer.edge < kinds[its].first_absent() &&
+            known.is_in_result(kinds.first_edge(its) + backer.edge) &&
+            (guides & bit_of(kinds[its].edges[backer.edge].part)) != 0)
+          least = std::min<Weight>(least, backer.offer);
+      }
+      if (least == NamedOffers::kNone) continue;
+      if (!std::exchange(has_outer_offers_, true)) outer_offers_.clear(state);
+      outer_offers_.set(*state.tables, state.rounds[round - first_], e, least);
+    }
+  }
+}
+
+void Trials::take_outer_offers(kernel::State& state, kernel::RowList& rows, size_t begin) {
+  const uint32_t last_copy = state.round_start((together_ - 1) * window_.rounds());
+  const uint32_t between_copies = last_copy - state.round_start(0);
+  const kernel::RowColumns columns(rows, begin);
+  kernel::Weights* const offered = offered_.room(rows.size - begin + 1);
+  for (size_t i = 0; i < rows.size - begin; i++) {
+    const uint32_t position = columns.position[i];
+    const Weight* const offers =
+        outer_offers_.row(state.which_part(), position < last_copy ? position : position - between_copies);
+    for (size_t lane = 0; lane < offered[i].size(); lane++)
+      offered[i][lane] = std::min(state.weights[columns.weights[i] + lane], offers[lane]);
+    columns.weights[i] = sizeof(kernel::Weights) * i;
+  }
+  state.weights = offered->data();
 }
 
 const RoundLists& Trials::next() {
@@ -62,6 +105,7 @@ void Trials::weigh_nudged(kernel::State& state, kernel::RowList& rows, size_t be
   const auto* const start_weights = state.tables->at<uint8_t>(state.weighting->weights);
   state.weights = start_weights;
   self.weigh_plainly_(state, rows, begin, stencils);
+  if (self.has_outer_offers_) self.take_outer_offers(state, rows, begin);
 
   const size_t size = rows.size - begin;
   const size_t first = std::exchange(self.nudged_count_, self.nudged_count_ + size);

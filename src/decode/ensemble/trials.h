@@ -1,8 +1,10 @@
 #pragma once
 
 #include "decode/ensemble/graph.h"
+#include "decode/ensemble/known_edges.h"
 #include "decode/kernel.h"
 #include "decode/kernel/steps.h"
+#include "decode/named_offers.h"
 
 namespace seamgrid {
 namespace ensemble {
@@ -31,8 +33,9 @@ struct NudgedRows {
 /// fills the vectors better.
 class Trials : private kernel::Steps {
  public:
-  /// `defects` has the rounds of `slab` from `first` on that the trials may use. `graph` must last.
-  void start(const Graph& graph, const Slab& slab, size_t first, RoundsView defects);
+  /// `defects` has the rounds of `slab` from `first` on that the trials may use, and `known` the slab's
+  /// result. `graph` must last.
+  void start(const Graph& graph, const Slab& slab, size_t first, RoundsView defects, const KnownEdges& known);
   /// The next trial's edges, in those rounds.
   const RoundLists& next();
 
@@ -40,6 +43,10 @@ class Trials : private kernel::Steps {
   static void weigh_nudged(kernel::State& state, kernel::RowList& rows, size_t begin,
                            const uint32_t* stencils);
   void start_half_pass(const kernel::State& state);
+  /// From the result's edges in the slab's other rounds. The batch has one copy of the window so far.
+  void find_outer_offers(const KnownEdges& known);
+  /// Lowers the weighed rows from `begin` on by those.
+  void take_outer_offers(kernel::State& state, kernel::RowList& rows, size_t begin);
 
   Kernel kernel_;
   decltype(weigh) weigh_plainly_ = nullptr;
@@ -53,6 +60,9 @@ class Trials : private kernel::Steps {
   kernel::Buffer<kernel::Weights> nudged_;
   size_t nudged_count_ = 0;
   RoundLists edges_;
+  bool has_outer_offers_ = false;
+  NamedOffers outer_offers_;  ///< For the first copy.
+  kernel::Buffer<kernel::Weights> offered_;
 };
 
 }  // namespace ensemble

@@ -283,7 +283,7 @@ class Builder {
                                               : arena_.add(wide);
       }
       for (size_t part = 0; part < kPartCount; part++) tables.numbers[part] = add_numbers(layout, part);
-      if (model_.steering() != Steering::kNone) tables.names = add_names(layout);
+      if (model_.version() >= kSteeredVersion) tables.names = add_names(layout);
     }
     std::vector<Offset> offsets;
     for (Offset offset = arena_.add(all, 64); offsets.size() < all.size(); offset += sizeof(RoundTables))

@@ -133,7 +133,7 @@ struct RoundTables {
   std::array<uint32_t, kPartCount> stencil_ends;  ///< All of those numbers are lower.
   /// By byte of the round's plane: the `EdgeIndex` of its first edge << 8 | the bits that are edges.
   std::array<Offset, kPartCount> numbers;
-  /// Only if the model is steered. By edge: each end's `name_in_both_parts`, or kOwnLane if it is in neither.
+  /// From kSteeredVersion on. By edge: each end's `name_in_both_parts`, or kOwnLane if it is in neither.
   Offset names;
 };
 

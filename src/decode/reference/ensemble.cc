@@ -150,9 +150,12 @@ class Refiner {
                           {slab_.shot_length, slab_.begin + begin, slab_.begin + end, Sides::kClosed});
     Edges fixed = result;
     Edges heralds;
+    Edges outside;
     std::array<std::set<Vertex>, kPartCount> defects;
     for (const SlabEdge place : result) {
       const Edge& edge = graph_.kind(place.round).edges[place.edge];
+      if (model_.version() == kRevisedVersion && (place.round < begin || place.round >= end))
+        outside.insert(place);
       if (place.round < begin || place.round + (edge.far == Far::kNextRound ? 1 : 0) >= end) continue;
       const SlabEdge shifted{place.round - begin, place.edge};
       if (edge.part == Part::kHeralds) heralds.insert(shifted);
@@ -164,10 +167,14 @@ class Refiner {
       }
     }
 
+    const auto outer_offer = [&](Link link, PartSet guides) {
+      link.round += begin;
+      return outside.empty() ? kFar : least_offer(graph_, link, guides, outside);
+    };
     Bests bests(model_, graph_, observable_, result);
     for (int done = 0; done < effort.trials;) {
       Edges found;
-      for (const auto [round, edge] : run_trial(inner, done++, defects, heralds))
+      for (const auto [round, edge] : run_trial(inner, done++, defects, heralds, outer_offer))
         found.insert({round + begin, edge});
       bests.add_trial(toggled(fixed, found));
       if (done % kTrialsInTurn != 0) continue;
@@ -178,14 +185,15 @@ class Refiner {
   }
 
   Edges run_trial(const SlabGraph& graph, int trial, const std::array<std::set<Vertex>, kPartCount>& defects,
-                  const Edges& heralds) const {
+                  const Edges& heralds, const std::function<int64_t(Link, PartSet)>& outer_offer) const {
     Edges result = heralds;
     for (size_t count = 0; const HalfPass& pass : trial_half_passes(model_.parts(), trial)) {
       const Nudge nudge(trial, count++);
       const auto weigh = [&](const Link& link) -> int64_t {
         if (link.weight == 0) return 0;
         const int64_t start = graph.kind(link.round).start_weight(link.edge, pass.guides);
-        const int64_t offer = least_offer(graph, link, pass.guides, result);
+        const int64_t offer =
+            std::min(least_offer(graph, link, pass.guides, result), outer_offer(link, pass.guides));
         const int64_t weight = offer < start ? offer - kOfferBonus : start;
         return std::clamp<int64_t>(weight - kDiscount + nudge(key_of(link.edge)), 1, kMaxWeight);
       };
