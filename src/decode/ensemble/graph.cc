@@ -12,10 +12,41 @@
 namespace seamgrid::ensemble {
 namespace {
 
+/// Finds the edges that a round's edges back, without a search of all rounds within the backers' reach.
+class BackedEdges {
+ public:
+  explicit BackedEdges(const SlabKinds& kinds) : by_round_(kinds.rounds()) {
+    for (int64_t r = 0; r < kinds.rounds(); r++) {
+      const RoundKind& kind = kinds[r];
+      const auto [entry, is_new] = by_kind_.try_emplace(&kind);
+      for (EdgeIndex e = 0; is_new && e < kind.first_absent(); e++) {
+        for (const Backer& backer : kind.backers_of(e))
+          entry->second[backer.round_offset].emplace_back(e, backer);
+      }
+      for (const auto& [offset, backed] : entry->second) {
+        if (kinds.has(r + offset)) by_round_[r + offset].push_back(&backed);
+      }
+    }
+  }
+
+  /// Calls `visit(its round, edge, backer)` for each edge with a backer in this round, in edge order.
+  void for_each(int64_t round, const auto& visit) const {
+    for (const Backed* backed : by_round_[round]) {
+      for (const auto& [edge, backer] : *backed) visit(round - backer.round_offset, edge, backer);
+    }
+  }
+
+ private:
+  using Backed = std::vector<std::pair<EdgeIndex, Backer>>;
+  std::map<const RoundKind*, std::map<int32_t, Backed>> by_kind_;  ///< And by `Backer::round_offset`.
+  std::vector<std::vector<const Backed*>> by_round_;               ///< Of the backers.
+};
+
 class FactsBuilder {
  public:
-  FactsBuilder(const Graph& graph, const Slab& slab, int64_t round, RoundFacts& facts)
-      : graph_(graph), slab_(slab), round_(round), facts_(facts) {}
+  FactsBuilder(const Graph& graph, const BackedEdges& backed, const Slab& slab, int64_t round,
+               RoundFacts& facts)
+      : graph_(graph), backed_(backed), slab_(slab), round_(round), facts_(facts) {}
 
   [[gnu::flatten]] void build() {
     add_partners();
@@ -72,21 +103,15 @@ class FactsBuilder {
   void add_offers() {
     std::vector<std::pair<EdgeIndex, RoundFacts::Offer>> found;
     found.reserve(own_.first_absent() + own_.backers.size());
-    for (int64_t r = std::max<int64_t>(round_ - reach_, 0); r <= round_ + reach_ && r < kinds_.rounds();
-         r++) {
-      const RoundKind& kind = kinds_[r];
-      for (EdgeIndex e = 0; e < kind.first_absent(); e++) {
-        const Part part = kind.edges[e].part;
-        if (!lattice_.has(part) || !kinds_.is_inner(r, e)) continue;
-        const uint32_t slot = lattice_.slot(r, e) - lattice_.first_slot(round_);
-        if (r == round_) found.push_back({e, {slot, 0}});
-        for (const Backer& backer : kind.backers_of(e)) {
-          if (r + backer.round_offset == round_ &&
-              (graph_.guides[index_of(part)] & bit_of(own_.edges[backer.edge].part)) != 0)
-            found.push_back({backer.edge, {slot, static_cast<Weight>(backer.offer)}});
-        }
-      }
-    }
+    const auto offer = [&](int64_t r, EdgeIndex e, EdgeIndex by, Weight weight) {
+      if (lattice_.has(kinds_[r].edges[e].part) && kinds_.is_inner(r, e))
+        found.push_back({by, {lattice_.slot(r, e) - lattice_.first_slot(round_), weight}});
+    };
+    for (EdgeIndex e = 0; e < own_.first_absent(); e++) offer(round_, e, e, 0);
+    backed_.for_each(round_, [&](int64_t r, EdgeIndex e, const Backer& backer) {
+      if ((graph_.guides[index_of(kinds_[r].edges[e].part)] & bit_of(own_.edges[backer.edge].part)) != 0)
+        offer(r, e, backer.edge, backer.offer);
+    });
     Buckets<RoundFacts::Offer> offers(own_.first_absent(), [&](const auto& add) {
       for (const auto& [edge, offer] : found) add(edge, offer);
     });
@@ -167,13 +192,17 @@ class FactsBuilder {
   }
 
   const Graph& graph_;
+  const BackedEdges& backed_;
   const Slab& slab_;
   const int64_t round_;
   RoundFacts& facts_;
   const SlabKinds& kinds_ = graph_.kinds;
   const Lattice& lattice_ = graph_.lattice;
-  const int64_t reach_ = graph_.model.model().backer_reach();
   const RoundKind& own_ = kinds_[round_];
+  /// Of the backers of this round's edges, and of those of the round before. A round of heralds has none.
+  const int64_t reach_ = own_.backers.empty() && kinds_[std::max<int64_t>(round_ - 1, 0)].backers.empty()
+                             ? 0
+                             : graph_.model.model().backer_reach();
   const kernel::Tables& tables_ = graph_.model.kernel_tables();
 };
 
@@ -189,22 +218,32 @@ Graph::Graph(const KernelModel& its_model, const Slab& slab)
 }
 
 void Graph::complete(const Slab& slab) {
+  if (std::ssize(facts) == kinds.rounds()) return;
+  // Rounds with the same neighbours share their facts, unless those are too many to list for each round.
+  constexpr int64_t kLongestSharedReach = 32;
   // The partners of an edge from the round before have ends this far away.
   const int64_t reach = model.model().backer_reach() + 1;
+  const BackedEdges backed(kinds);
   for (int64_t r = std::ssize(facts); r < kinds.rounds(); r++) {
+    const auto build = [&] {
+      allow_interruption(Pause::kInLongGrowth);
+      RoundFacts built;
+      FactsBuilder(*this, backed, slab, r, built).build();
+      return &distinct_facts.emplace_back(std::move(built));
+    };
+    if (reach > kLongestSharedReach) {
+      facts.push_back(build());
+      continue;
+    }
     std::vector<const void*> neighbours{&model.kernel_tables().round(slab.begin + r, slab.shot_length)};
     for (int64_t other = std::max<int64_t>(r - reach, -1); other <= std::min(r + reach, kinds.rounds());
          other++)
       neighbours.push_back(other == r         ? static_cast<const void*>(this)
                            : kinds.has(other) ? &kinds[other]
                                               : nullptr);
-    if (!facts_by_neighbours.contains(neighbours)) {
-      allow_interruption(Pause::kInLongGrowth);
-      RoundFacts built;
-      FactsBuilder(*this, slab, r, built).build();
-      facts_by_neighbours[neighbours] = std::move(built);
-    }
-    facts.push_back(&facts_by_neighbours[neighbours]);
+    const RoundFacts*& shared = facts_by_neighbours[neighbours];
+    if (shared == nullptr) shared = build();
+    facts.push_back(shared);
   }
 }
 

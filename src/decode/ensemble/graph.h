@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -74,7 +75,8 @@ struct Graph {
   std::array<PartSet, kPartCount> guides{};           ///< By part: those of its last half-pass.
   std::array<std::vector<HalfPass>, 2> trial_passes;  ///< Of trials 0 and 2, and so of all.
   std::vector<const RoundFacts*> facts;               ///< By round.
-  std::map<std::vector<const void*>, RoundFacts> facts_by_neighbours;
+  std::deque<RoundFacts> distinct_facts;
+  std::map<std::vector<const void*>, const RoundFacts*> facts_by_neighbours;
 };
 
 /// The graphs of one model's latest slabs. Threads may share it.
