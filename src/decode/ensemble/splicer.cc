@@ -29,27 +29,27 @@ void Splicer::start(const Graph& graph, uint32_t observable, RoundsView result,
   graph_ = &graph;
   observable_ = observable;
   known_.start(graph, result);
-  hashes_.assign(1, 0);
+  flips_.assign(1, 0);
   has_rival_ = do_freed_flip_ = false;
   costs_ = {};
   votes_ = {};
-  seen_.clear();
+  for (auto& tried : tried_) tried.clear();
+  is_remembered_.clear();
   remembered_.items.clear();
   remembered_.starts.resize(1);
   for (const SlabEdge edge : freed) {
     const Id id = known_.id_of(edge);
     known_.sets[id] ^= kFixed;
     learn_of_new_edges();
-    do_freed_flip_ ^= hashes_[id] % 2 != 0;
+    do_freed_flip_ ^= flips_[id] != 0;
   }
 }
 
 void Splicer::learn_of_new_edges() {
-  while (hashes_.size() < known_.end_id()) {
-    const SlabEdge edge = known_[hashes_.size()].edge;
+  while (flips_.size() < known_.end_id()) {
+    const SlabEdge edge = known_[flips_.size()].edge;
     const uint32_t set = graph_->kinds[edge.round].edges[edge.edge].observables;
-    hashes_.push_back(mix(hashes_.size()) << 1 |
-                      (graph_->model.model().observables(set)[0] >> observable_ & 1));
+    flips_.push_back(graph_->model.model().observables(set)[0] >> observable_ & 1);
   }
 }
 
@@ -76,7 +76,7 @@ void Splicer::add_trial(uint32_t first_round, RoundsView edges) {
   copy_set(kFixed, kCandidate);
   known_.toggle(edges_, kCandidate);
   uint64_t flips = do_freed_flip_ ? 1 : 0;
-  for (const Id id : edges_) flips += hashes_[id];
+  for (const Id id : edges_) flips += flips_[id];
   votes_[flips % 2]++;
   const int leader = has_rival_ && costs_[1] < costs_[0] ? 1 : 0;
   splice(leader);
@@ -141,13 +141,13 @@ void Splicer::splice(int best) {
 
 void Splicer::try_cycles(int best, std::span<const uint32_t> chosen) {
   next_.resize(differing_.size());
-  by_root_.assign(differing_.size(), {kNone, kNone, 0});
+  by_root_.assign(differing_.size(), {kNone, kNone, false});
   for (const uint32_t i : chosen) {
     const Id id = differing_[i];
     Cycle& cycle = by_root_[parents_[i]];
     cycle.first_number = std::min(cycle.first_number, known_[id].number);
     next_[i] = std::exchange(cycle.last, i);
-    cycle.hash += (known_.sets[id] & kCandidate) != 0 ? hashes_[id] : -hashes_[id];
+    cycle.flips ^= flips_[id] != 0;
   }
   cycles_.clear();
   for (const uint32_t i : chosen) {
@@ -158,21 +158,22 @@ void Splicer::try_cycles(int best, std::span<const uint32_t> chosen) {
 }
 
 void Splicer::try_cycle(int best, const Cycle& cycle) {
-  const bool flips = cycle.hash % 2 != 0;
-  if (!flips && !seen_.insert(cycle.hash + 2 * set_of(best)).second) return;
   edges_.clear();
-  uint64_t hash_of_edges = 0;
-  for (uint32_t i = cycle.last; i != kNone; i = next_[i])
-    hash_of_edges += hashes_[edges_.emplace_back(differing_[i])];
+  key_.clear();
+  for (uint32_t i = cycle.last; i != kNone; i = next_[i]) {
+    const Id id = edges_.emplace_back(differing_[i]);
+    key_.push_back(2 * id + ((known_.sets[id] & kCandidate) == 0 ? 1 : 0));
+  }
+  if (!cycle.flips && !tried_[best].insert(key_).second) return;
   const std::optional<Cost> change = known_.change(edges_, set_of(best));
   if (!change) return;
-  if (flips) {
+  if (cycle.flips) {
     if (std::exchange(has_rival_, true) && costs_[best] + *change >= costs_[1 - best]) return;
     costs_[1 - best] = costs_[best] + *change;
     copy_set(set_of(best), set_of(1 - best));
     return known_.toggle(edges_, set_of(1 - best));
   }
-  if (std::abs(*change) < kRemembered && seen_.insert(hash_of_edges).second) {
+  if (std::abs(*change) < kRemembered && is_remembered_.emplace(edges_.begin(), edges_.end()).second) {
     remembered_.items.insert(remembered_.items.end(), edges_.begin(), edges_.end());
     remembered_.end_list();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <unordered_set>
 
 #include "decode/ensemble/known_edges.h"
@@ -28,7 +29,7 @@ class Splicer {
   struct Cycle {
     uint32_t first_number;  ///< Of its first edge.
     uint32_t last;          ///< In `differing_`. `next_` leads to the others.
-    uint64_t hash;          ///< Of its edges, and of which the best has.
+    bool flips;             ///< The observable.
   };
 
   void learn_of_new_edges();
@@ -44,13 +45,14 @@ class Splicer {
   const Graph* graph_ = nullptr;
   uint32_t observable_ = 0;
   KnownEdges known_;
-  /// By id. The lowest bit says whether it flips the observable, so that of a sum does too.
-  std::vector<uint64_t> hashes_;
+  Bytes flips_;  ///< By id: 1 if it flips the observable.
   bool do_freed_flip_ = false;
   bool has_rival_ = false;  ///< Whether class 1 has a best.
   std::array<Cost, 2> costs_{};
   std::array<int, 2> votes_{};
-  std::unordered_set<uint64_t> seen_;  ///< The hashes of tried cycles, and of remembered ones.
+  /// By class: the cycles that were tried. Each edge is twice its id, plus 1 if the best had it.
+  std::array<std::unordered_set<std::u32string>, 2> tried_;
+  std::unordered_set<std::u32string> is_remembered_;  ///< Their ids, which fall.
   Lists<Id> remembered_;
 
   // Scratch.
@@ -64,6 +66,7 @@ class Splicer {
   std::vector<Cycle> by_root_;
   std::vector<Cycle> cycles_;
   std::vector<Id> edges_;
+  std::u32string key_;
   std::vector<SlabEdge> changes_;
 };
 
