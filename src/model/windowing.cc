@@ -143,7 +143,9 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
 
 Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   const auto windows_of = [&](const Model& each) {
-    const uint32_t core = choice.core.value_or(each.windowing().core);
+    // No buffer can follow the core of a model without windows, so its shots stay whole.
+    const bool stays_whole = each.windowing().core == 0 && !choice.buffer && choice.core != 1;
+    const uint32_t core = stays_whole ? 0 : choice.core.value_or(each.windowing().core);
     return Windowing{core, choice.buffer.value_or(buffer_following(core, each.windowing()))};
   };
   const auto with = [](const Model& each, const Windowing& windows) {
