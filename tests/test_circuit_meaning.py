@@ -54,6 +54,22 @@ def test_a_program_follows_pauli_targets(asked: str) -> None:
     assert own <= 1.5 * theirs + 5
 
 
+@pytest.mark.parametrize("observed", ["rec[-1]", "rec[-5]", "rec[-4]", "rec[-3] rec[-5]"])
+def test_a_program_takes_an_error_that_is_split_with_a_remainder(observed: str) -> None:
+    """The third bit is read as its parity with the first, whose wrong result no Pauli's edges make up."""
+    value = ["rec[-5]", "rec[-4]", "rec[-3] rec[-5]", "rec[-2]", "rec[-1]"]
+    checks = "".join(f"DETECTOR {value[k]} {value[k + 1]} rec[{k - 9}] \n" for k in (2, 1, 0, 3))
+    end = f"CX 0 2 \n M(0.1) 0 \n M(0.02) 1 2 3 4 \n {checks} OBSERVABLE_INCLUDE(0) {observed}"
+    own, theirs = errors_of_program_and_pymatching(repetition_blocks(end))
+    assert own <= 1.5 * theirs + 5
+
+
+def test_a_core_alone_leaves_short_shots_whole() -> None:
+    circuit = surface_code(3, 3)
+    assert seamgrid.Model.from_stim_circuit(circuit).with_window(core=5).core == 0
+    check_device(seamgrid.Device(circuit, core=2), circuit)
+
+
 def tossed_memory(rounds: int, use: str) -> stim.Circuit:
     """A coin is measured first and sets the logical state. After the loop, `use` names it as {}."""
     circuit = stim.Circuit("RX 0 \n M 0") + surface_code(3, rounds, 0.002)

@@ -1,6 +1,10 @@
 #include "device/program/effects.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
+
+#include "circuit/channels.h"
 
 namespace seamgrid::device {
 namespace {
@@ -17,42 +21,117 @@ struct Cause {
   BlockBits bits{};
 };
 
-/// Of Paulis on a channel's first and second qubit.
-double chance_of(const Instruction& channel, Pauli first, Pauli second) {
-  const std::span<const double> given = channel.arguments;
-  const circuit::Gate& gate = *channel.gate;
-  const size_t cases = gate.arity == 2 ? 15 : 3;
-  if (given.size() == 1) return gate.basis == 0 ? given[0] / cases : gate.basis == first ? given[0] : 0;
-  constexpr std::array<size_t, 4> kStimsOrder{0, 1, 3, 2};
-  const size_t place = gate.arity == 2 ? 4 * kStimsOrder[first] + kStimsOrder[second] : kStimsOrder[first];
-  return given.size() < cases ? 0 : given.last(cases)[place - 1];
-}
-
 /// Tries every Pauli at each place where one shot has noise, since Stim splits errors into such pieces.
 class CauseFinder {
  public:
-  CauseFinder(const CompiledCover& compiled, const Cover::Shot& shot, std::vector<Cause>& causes)
+  CauseFinder(const CompiledCover& compiled, const Frames& frames, const Cover::Shot& shot,
+              std::vector<Cause>& causes)
       : cover_(compiled.cover),
+        errors_(compiled.errors.dem.mechanisms),
         graph_(compiled.errors.graph),
+        frames_(frames),
         shot_(shot),
         first_detector_(cover_.layers.starts[shot.first_round]),
         detectors_(cover_.layers.starts[shot.first_round + cover_.order.rounds_in(shot.path)] -
                    first_detector_),
-        tracer_(cover_.qubits, detectors_ + kMaxBlockBits, 0),
+        tracer_(fresh_tracer()),
         causes_(causes) {}
 
-  void run(const Frames& frames) {
+  void run() {
+    trace();
+    const std::vector<Split> splits = find_splits_with_remainders();
+    if (splits.empty()) return;
+    tracer_ = fresh_tracer();
+    trace();
+    // One error's remainder may be another's known piece.
+    while (std::ranges::count_if(splits, [&](const Split& split) { return explain_remainder(split); }) != 0)
+      continue;
+  }
+
+ private:
+  /// An error that Stim has split.
+  struct Split {
+    Parities detectors;
+    std::span<const uint32_t> edges;
+  };
+
+  circuit::BackTracer fresh_tracer() const { return {cover_.qubits, detectors_ + kMaxBlockBits, 0}; }
+
+  void trace() {
     uint32_t detector = detectors_;
     for (use_ = shot_.path.size(); use_-- != 0;) {
       const BlockId block = shot_.path[use_];
-      frames.trace(*cover_.blocks[block], block, detectors_, tracer_, [&](const Instruction& instruction) {
+      frames_.trace(*cover_.blocks[block], block, detectors_, tracer_, [&](const Instruction& instruction) {
         if (instruction.gate->sort == Sort::kDetector) tracer_.include(--detector, instruction);
         if (!instruction.arguments.empty()) try_errors(instruction);
       });
     }
   }
 
- private:
+  Parities detectors_of(std::span<const uint32_t> edges) const {
+    Parities found;
+    for (const uint32_t edge : edges) {
+      for (const uint32_t end : {graph_.edges[edge].low, graph_.edges[edge].high}) {
+        if (end != kNoDetector) circuit::toggle(found, end - first_detector_);
+      }
+    }
+    return found;
+  }
+
+  /// Stim may split an error into known edges and a *remainder*, which no Pauli gives alone. This makes the
+  /// next trace watch such errors and their pieces.
+  std::vector<Split> find_splits_with_remainders() {
+    const auto lacks_cause = [&](uint32_t edge) { return causes_[edge].chance < 0; };
+    const uint32_t first = graph_.first_edge[first_detector_];
+    const uint32_t end = graph_.first_edge[first_detector_ + detectors_];
+    std::vector<Split> splits;
+    if (std::ranges::none_of(std::views::iota(first, end), lacks_cause)) return splits;
+    for (const Mechanism& error : errors_.all) {
+      const auto edges = std::span(graph_.edge_of_piece).subspan(error.first_piece, error.piece_count);
+      if (std::ranges::any_of(edges, [&](uint32_t edge) { return edge < first || edge >= end; }) ||
+          std::ranges::none_of(edges, lacks_cause))
+        continue;
+      splits.push_back({detectors_of(edges), edges});
+      watched_.try_emplace(splits.back().detectors);
+      for (const uint32_t& edge : edges) watched_.try_emplace(detectors_of({&edge, 1}));
+    }
+    return splits;
+  }
+
+  /// What a watched edge flips of one use's bits, if it flips no earlier use's observable.
+  std::optional<BlockBits> bits_in(uint32_t use, uint32_t edge) const {
+    for (auto [at, cause] : std::views::reverse(watched_.at(detectors_of({&edge, 1})))) {
+      const auto is_flipped = [&bits = cause.bits](size_t bit) { return has_bit(bits, bit); };
+      for (; cause.use < use; cause.use++) {
+        const BlockId block = shot_.path[cause.use];
+        if (std::ranges::any_of(std::views::iota(size_t{0}, frames_.own_observables(block).size()),
+                                is_flipped))
+          break;
+        cause.bits = frames_.carry(block, shot_.path[cause.use + 1], cause.bits);
+      }
+      if (cause.use == use || cause.bits == BlockBits{}) return cause.bits;
+    }
+    return std::nullopt;
+  }
+
+  /// Gives the remainder the bits of its whole error, less those of the other pieces, if those are known.
+  bool explain_remainder(const Split& split) {
+    const auto remainder =
+        std::ranges::find_if(split.edges, [&](uint32_t edge) { return causes_[edge].chance < 0; });
+    if (remainder == split.edges.end()) return false;
+    for (auto [use, whole] : watched_.at(split.detectors)) {
+      const auto take_off = [&, &cause = whole](uint32_t edge) {
+        const std::optional<BlockBits> bits = edge == *remainder ? BlockBits{} : bits_in(cause.use, edge);
+        if (bits) std::ranges::transform(cause.bits, *bits, cause.bits.begin(), std::bit_xor());
+        return bits.has_value();
+      };
+      if (!std::ranges::all_of(split.edges, take_off)) continue;
+      causes_[*remainder] = watched_.at(detectors_of({&*remainder, 1}))[use] = whole;
+      return true;
+    }
+    return false;
+  }
+
   void try_errors(const Instruction& instruction) {
     const Sort sort = instruction.gate->sort;
     const int64_t first_result =
@@ -87,22 +166,32 @@ class CauseFinder {
 
   void offer(const Parities& flipped, double chance) {
     const size_t ends = std::ranges::lower_bound(flipped, detectors_) - flipped.begin();
+    const auto take_if_likelier = [&](Cause& cause) {
+      if (chance <= cause.chance) return;
+      cause = {chance, use_};
+      for (const uint32_t parity : std::span(flipped).subspan(ends))
+        flip_bit(cause.bits, parity - detectors_);
+    };
+    if (!watched_.empty()) {
+      const auto found = watched_.find({flipped.begin(), flipped.begin() + static_cast<ptrdiff_t>(ends)});
+      if (found != watched_.end()) take_if_likelier(found->second[use_]);
+    }
     if (ends == 0 || ends > 2) return;
     const uint32_t edge = graph_.edge_between(first_detector_ + flipped[0],
                                               ends == 1 ? kNoDetector : first_detector_ + flipped[1]);
-    if (edge == Graph::kNoEdge || chance <= causes_[edge].chance) return;
-    causes_[edge] = {chance, use_};
-    for (const uint32_t parity : std::span(flipped).subspan(ends))
-      flip_bit(causes_[edge].bits, parity - detectors_);
+    if (edge != Graph::kNoEdge) take_if_likelier(causes_[edge]);
   }
 
   const Cover& cover_;
+  const Mechanisms& errors_;
   const Graph& graph_;
+  const Frames& frames_;
   const Cover::Shot& shot_;
   const uint32_t first_detector_;
   const uint32_t detectors_;
   circuit::BackTracer tracer_;
-  std::vector<Cause>& causes_;  ///< By edge of the graph.
+  std::vector<Cause>& causes_;                             ///< By edge of the graph.
+  std::map<Parities, std::map<uint32_t, Cause>> watched_;  ///< By some detectors of the shot, and by use.
   uint32_t use_ = 0;
   Parities flipped_;
 };
@@ -147,7 +236,7 @@ class EffectTable {
 Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
   const Cover& cover = compiled.cover;
   std::vector<Cause> causes(compiled.errors.graph.edges.size());
-  for (const Cover::Shot& shot : cover.shots) CauseFinder(compiled, shot, causes).run(frames);
+  for (const Cover::Shot& shot : cover.shots) CauseFinder(compiled, frames, shot, causes).run();
   EffectTable table(compiled, frames);
   for (const Cover::Place& at : cover.places()) {
     const BlockPathView path = at.shot->path;
@@ -155,8 +244,10 @@ Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
     for (const Edge& edge : compiled.model.kind(at.slot(), kEndless).edges) {
       const Cause& cause = causes[cover.number_of(edge, at, compiled.errors.graph)];
       if (cause.chance < 0 || cause.use < first_use) {
-        throw Error("among the blocks {}, an error is split into a piece that no Pauli nearby gives",
-                    cover.order.describe(context.path));
+        throw Error(
+            "among the blocks {}, an error is split into a piece that no Pauli nearby gives. "
+            "Join the blocks that its detectors lie in",
+            cover.order.describe(context.path));
       }
       const uint32_t round =
           context.round - cover.order.rounds_in(path.substr(first_use, cause.use - first_use));
