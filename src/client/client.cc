@@ -291,6 +291,10 @@ bool Client::approach(const StreamRecord& stream, double load) {
   return 2 * prompt > stream.replicas.size();
 }
 
+bool Client::has_stream(const StreamName& name) {
+  return find(*state(), name, Timeout(Clock::now(), kCatalogTimeout)).has_value();
+}
+
 void Client::delete_stream(const StreamName& name, Duration in_all) {
   const Timeout timeout(Clock::now(), in_all);
   const std::optional<StreamRecord> stream = find(*state(), name, timeout);

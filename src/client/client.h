@@ -180,6 +180,7 @@ class Client {
   bool approach(const StreamRecord& stream, double load);
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
+  bool has_stream(const StreamName& name);
 
   /// False while the last connection to every node has failed.
   bool reaches_cluster();

@@ -9,29 +9,46 @@ namespace {
 
 using device::CircuitConverter;
 
-std::unique_ptr<CircuitConverter> make_converter(std::string_view text, const Model& model, Round length,
-                                                 std::optional<std::string_view> soft_dem) {
-  const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
+/// Its errors name the circuit.
+auto for_the_circuit(const auto& make) {
   try {
-    device::ShotSteps steps(circuit, model, length);
-    check_fits_kernel(model, length);
-    auto soft = soft_dem ? std::make_unique<device::SoftTape>(
-                               device::SoftReadout(circuit, steps, *soft_dem, model, length))
-                         : nullptr;
-    return std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
+    return make();
   } catch (const Error& error) {
     throw Error("the circuit: {}", error.what());
   }
+}
+
+std::unique_ptr<device::Core> make_core(std::string_view text, const Model& model,
+                                        const DeviceOptions& options, Round length,
+                                        std::optional<std::string_view> soft_dem) {
+  const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
+  const auto open = [&](const Model& decoded, device::ShotSteps steps,
+                        std::unique_ptr<device::SoftTape> soft) {
+    for_the_circuit([&] { check_fits_kernel(decoded, length); });
+    return std::make_unique<device::Core>(
+        decoded, options,
+        std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft)),
+        device::make_circuit_interpreter(model));
+  };
+  if (!soft_dem)
+    return open(model, for_the_circuit([&] { return device::ShotSteps(circuit, model, length); }), nullptr);
+
+  const Model steered = device::model_for_soft_readout(model, options.rule.value_or(kDefaultRule));
+  const auto readout =
+      for_the_circuit([&] { return device::SoftReadout(circuit, *soft_dem, model, length); });
+  // An earlier release may have stored a stream of such a circuit, which must still open.
+  const std::optional<std::string>& flaw = readout.flaw();
+  if (flaw && (options.cluster == nullptr || !options.cluster->has_stream(options.stream)))
+    throw Error("the circuit: {}", *flaw);
+  return open(steered, readout.steps(), std::make_unique<device::SoftTape>(readout));
 }
 
 }  // namespace
 
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
                std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem)
-    : DeviceStream(std::make_unique<device::Core>(
-          soft_dem ? device::model_for_soft_readout(model, options.rule.value_or(kDefaultRule)) : model,
-          options, make_converter(circuit, model, rounds_per_shot.value_or(model.source_length()), soft_dem),
-          device::make_circuit_interpreter(model))) {}
+    : DeviceStream(
+          make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()), soft_dem)) {}
 
 std::optional<Refusal> Device::append_measurements(const Measurements& piece, Duration timeout) {
   return core_->append<CircuitConverter>(

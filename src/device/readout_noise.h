@@ -1,25 +1,22 @@
 #pragma once
 
-#include "circuit/circuit.h"
+#include "circuit/back_tracer.h"
 
 namespace seamgrid::device {
 
-/// The chance that a circuit gives each result of being read wrongly. That is the measurement's argument. If
-/// it has none, it is that of a Pauli error that flips it with no gate between them, if the qubit is then
-/// reset or left alone.
-class ReadoutNoise {
- public:
-  /// Shots may have more or fewer passes of the loop that is instruction `loop_place`, if there is one.
-  ReadoutNoise(const circuit::Circuit& circuit, size_t loop_place);
-
-  /// For a shot of so many measurements, or UINT64_MAX. Those in the same place have the same chance.
-  uint64_t place_of(uint64_t measurement, uint64_t in_shot) const;
-  double at(uint64_t place) const { return chances_.at(place); }
-
- private:
-  std::vector<double> chances_;  ///< With three passes of the loop. The middle one stands for any number.
-  uint64_t before_middle_ = 0;
-  uint64_t in_pass_ = 0;
+/// What happens if one result is read wrongly.
+struct Misreading {
+  /// It flips these: those that name it, and those of the gates that it controls.
+  circuit::Parities detectors;
+  circuit::Parities observables;
+  /// The circuit's own readout noise, as docs/soft-input.md defines it.
+  double chance = 0;
+  /// Whether that is a flip's, and a likelier flip comes just before. Then either may be meant.
+  bool is_ambiguous = false;
+  uint32_t line = 0;  ///< Of its measurement.
 };
+
+/// By measurement of a shot of the circuit, in which no `rec` is before the first.
+std::vector<Misreading> find_misreadings(const circuit::Circuit& circuit, const circuit::Unrolled& shot);
 
 }  // namespace seamgrid::device

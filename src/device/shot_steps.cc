@@ -100,16 +100,30 @@ struct Sample {
   uint64_t reach = 0;
 };
 
-Sample take_sample(const Circuit& circuit, const Model& model, const Loop& loop, uint64_t strides) {
+uint64_t passes_in(Round shot_length, const Circuit& circuit, const Model& model, const Loop& loop) {
+  const Round shortest = model.source_length() - loop.spare_strides * loop.stride_rounds;
+  const uint64_t strides = (shot_length - shortest) / loop.stride_rounds;
+  return circuit.instructions[loop.place].passes + (strides - loop.spare_strides) * loop.stride_passes;
+}
+
+UnrolledShot unroll(const Circuit& circuit, const Model& model, const Loop& loop, Round length) {
   const std::span all(circuit.instructions);
-  const Instruction& repeat = all[loop.place];
-  Sample sample{.passes = repeat.passes + (strides - loop.spare_strides) * loop.stride_passes};
+  const uint64_t passes = passes_in(length, circuit, model, loop);
+  UnrolledShot shot;
+  shot.instructions.add(all.first(loop.place));
+  shot.instructions.add(all[loop.place].body, passes);
+  shot.instructions.add(all.subspan(loop.place + 1));
+  const uint64_t middle = loop.before.detectors + passes / 2 * all[loop.place].counts.detectors;
+  while (model.first_detector(shot.middle + 1, length) <= middle) shot.middle++;
+  return shot;
+}
+
+Sample take_sample(const Circuit& circuit, const Model& model, const Loop& loop, uint64_t strides) {
+  const Instruction& repeat = circuit.instructions[loop.place];
   const Round length = model.source_length() + (strides - loop.spare_strides) * loop.stride_rounds;
-  circuit::Unrolled shot;
-  shot.add(all.first(loop.place));
-  shot.add(repeat.body, sample.passes);
-  const uint64_t loop_end = shot.counts().measurements;
-  shot.add(all.subspan(loop.place + 1));
+  const auto [shot, middle] = unroll(circuit, model, loop, length);
+  Sample sample{.middle = middle, .passes = passes_in(length, circuit, model, loop)};
+  const uint64_t loop_end = loop.before.measurements + sample.passes * repeat.counts.measurements;
   const circuit::Declarations found = find_declarations(shot, circuit.qubits);
   sample.steps = steps_of(found, shot.counts().measurements, model, length);
   const auto pass_of = [&](uint64_t measurement) {
@@ -120,23 +134,13 @@ Sample take_sample(const Circuit& circuit, const Model& model, const Loop& loop,
     sample.reach = std::max(sample.reach, pass_of(each.declared) - pass_of(each.earliest) + 1);
   for (const circuit::Inclusion& each : found.inclusions)
     sample.reach = std::max(sample.reach, pass_of(each.declared) - pass_of(each.measurement) + 1);
-  const uint64_t middle = loop.before.detectors + sample.passes / 2 * repeat.counts.detectors;
-  while (model.first_detector(sample.middle + 1, length) <= middle) sample.middle++;
   return sample;
 }
 
 /// Nothing unless the sample shows what further passes would add.
-std::optional<Folding> fold(const Sample& sample, const Loop& loop) {
-  const std::vector<Step>& steps = sample.steps;
-  const Round period = loop.stride_rounds;
-  Round begin = sample.middle;
-  Round end = begin + period;
-  if (sample.passes < 2 * (sample.reach + 2 * loop.stride_passes) || end > steps.size()) return std::nullopt;
-  while (begin != 0 && steps[begin - 1] == steps[begin - 1 + period]) begin--;
-  while (end != steps.size() && steps[end] == steps[end - period]) end++;
-  if (end - begin < 2 * period) return std::nullopt;
-  return Folding{static_cast<uint32_t>(begin), static_cast<uint32_t>(period),
-                 static_cast<uint32_t>(steps.size() - end + (end - begin) % period)};
+std::optional<Folding> fold(Sample& sample, const Loop& loop) {
+  if (sample.passes < 2 * (sample.reach + 2 * loop.stride_passes)) return std::nullopt;
+  return fold_rounds(sample.steps, sample.middle, loop.stride_rounds);
 }
 
 void check_match(const Circuit& circuit, const Model& model, Round shot_length) {
@@ -155,6 +159,14 @@ void check_match(const Circuit& circuit, const Model& model, Round shot_length) 
 
 }  // namespace
 
+UnrolledShot unroll_shot(const Circuit& circuit, const Model& model, Round shot_length) {
+  const std::variant<Loop, Obstacle> found = find_loop(circuit, model);
+  if (const Loop* const loop = std::get_if<Loop>(&found)) return unroll(circuit, model, *loop, shot_length);
+  UnrolledShot shot;
+  shot.instructions.add(circuit.instructions);
+  return shot;
+}
+
 ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_length)
     : sweep_bits_(circuit.sweep_bits) {
   check_match(circuit, model, shot_length);
@@ -170,7 +182,6 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
     summarise(model, shot_length);
     return;
   }
-  loop_place_ = loop->place;
   shortest_ = own - loop->spare_strides * loop->stride_rounds;
   const Round least = shortest_ + loop->named_strides * loop->stride_rounds;
   if (shot_length != kEndless && (shot_length < least || (shot_length - least) % loop->stride_rounds != 0)) {
@@ -187,12 +198,12 @@ ShotSteps::ShotSteps(const Circuit& circuit, const Model& model, Round shot_leng
       throw Error("its shots can't be endless, since a detector or an observable reaches across its loop");
     if (strides < loop->named_strides) continue;
     Sample sample = take_sample(circuit, model, *loop, std::min(strides, all_strides));
+    sampled_ = sample.steps.size();
     if (strides >= all_strides) {
       slots_ = std::move(sample.steps);
     } else if (const std::optional<Folding> folding = fold(sample, *loop)) {
       folding_ = *folding;
       slots_ = std::move(sample.steps);
-      slots_.erase(slots_.begin() + folding_.head + folding_.period, slots_.end() - folding_.tail);
       for (uint64_t passes = sample.passes - strides * loop->stride_passes;
            passes < sample.reach || shortest_ < folding_.slots(); passes += loop->stride_passes)
         shortest_ += loop->stride_rounds;
@@ -212,10 +223,14 @@ void ShotSteps::summarise(const Model& model, Round shot_length) {
     fingerprint_ = step.fingerprint(fingerprint_);
   }
   if (shot_length != kEndless) return;
-  const Round last_rounds = std::max({folding_.tail, model.folding().tail, 1U});
-  endless_lookahead_ = 1;
-  for (Round back = 1; back <= last_rounds; back++)
-    endless_lookahead_ += at(shortest_ - back, shortest_).measurements;
+  make_room_for({.tail = std::max({folding_.tail, model.folding().tail, 1U})});
+}
+
+void ShotSteps::make_room_for(const Folding& other) {
+  while (shortest_ < other.head + other.tail) shortest_ += folding_.period;
+  uint64_t lookahead = 1;
+  for (Round back = 1; back <= other.tail; back++) lookahead += at(shortest_ - back, shortest_).measurements;
+  endless_lookahead_ = std::max(endless_lookahead_, lookahead);
 }
 
 uint64_t ShotSteps::measurements_before(Round round, Round shot_length) const {

@@ -1,9 +1,34 @@
 #pragma once
 
+#include <optional>
+
 #include "device/step.h"
 #include "model/model.h"
 
 namespace seamgrid::device {
+
+/// If the rounds from `middle` on repeat with this period, it keeps only one period of them.
+template <class Item>
+std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Round period) {
+  Round begin = middle;
+  Round end = begin + period;
+  if (end > rounds.size()) return std::nullopt;
+  while (begin != 0 && rounds[begin - 1] == rounds[begin - 1 + period]) begin--;
+  while (end != rounds.size() && rounds[end] == rounds[end - period]) end++;
+  if (end - begin < 2 * period) return std::nullopt;
+  const Folding folding{static_cast<uint32_t>(begin), static_cast<uint32_t>(period),
+                        static_cast<uint32_t>(rounds.size() - end + (end - begin) % period)};
+  rounds.erase(rounds.begin() + folding.head + folding.period, rounds.end() - folding.tail);
+  return folding;
+}
+
+/// A shot of a circuit, perhaps with another number of passes.
+struct UnrolledShot {
+  circuit::Unrolled instructions;
+  Round middle = 0;  ///< Of the loop whose passes vary, if there is one.
+};
+/// For a length that `ShotSteps` takes, but not kEndless.
+UnrolledShot unroll_shot(const circuit::Circuit& circuit, const Model& model, Round shot_length);
 
 /// A circuit's step for each round of its model, folded as a model's rounds are. Shots of another length than
 /// the circuit's take more or fewer passes of its largest loop.
@@ -31,8 +56,10 @@ class ShotSteps {
   Round length_of(uint64_t measurements) const;
   /// Of the endless shots.
   Round shortest() const { return shortest_; }
-  /// Among the circuit's instructions, of the loop whose passes vary. Otherwise SIZE_MAX.
-  size_t loop_place() const { return loop_place_; }
+  /// If the steps are folded: the length of a shot that showed all that more passes would add.
+  Round sampled() const { return sampled_; }
+  /// Makes endless shots long enough for this head and tail too, and holds that tail back.
+  void make_room_for(const Folding& other);
 
  private:
   /// Finds all else from the slots and the folding.
@@ -47,7 +74,7 @@ class ShotSteps {
   uint64_t in_period_ = 0;
   uint64_t endless_lookahead_ = 0;
   Round shortest_ = 0;
-  size_t loop_place_ = SIZE_MAX;
+  Round sampled_ = 0;
 };
 
 }  // namespace seamgrid::device

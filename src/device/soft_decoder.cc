@@ -17,8 +17,9 @@ SoftDecoder::SoftDecoder(const circuit::Circuit& circuit, std::string_view dem, 
       detectors_(whole_shot_detectors(hard)),
       measurements_(circuit.counts.measurements) {
   const Model steered = device::model_for_soft_readout(hard, rule);
-  shifter_ = std::make_unique<device::ReadoutShifter>(
-      device::SoftReadout(circuit, {circuit, hard, length_}, dem, hard, length_), steered);
+  device::SoftReadout readout(circuit, dem, hard, length_);
+  if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
+  shifter_ = std::make_unique<device::ReadoutShifter>(std::move(readout), steered);
   // So many should stay in the cache.
   constexpr size_t kBatchMeasurements = 1 << 16;
   batch_size_ = std::clamp<size_t>(kBatchMeasurements / measurements_, 1, decoder_.shots_together(length_));

@@ -2,8 +2,10 @@
 
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "base/error.h"
+#include "model/graph/guidance.h"
 #include "model/probability.h"
 #include "rounds/steering.h"
 
@@ -58,147 +60,188 @@ void copy_flip_chances(std::span<const double> given, float* out) {
   copy_checked<double __attribute__((vector_size(32)))>(given, out);
 }
 
-SoftReadout::SoftReadout(const circuit::Circuit& circuit, ShotSteps steps, std::string_view dem, Model model,
-                         Round shot_length)
-    : steps_(std::move(steps)),
-      model_(std::move(model)),
-      chances_(compile_chances(dem)),
-      noise_(circuit, steps_.loop_place()) {
-  if (chances_.folding.period == 0 && shot_length != chances_.folding.head)
-    throw Error("its noise doesn't repeat, so soft readout needs shots of {} rounds", chances_.folding.head);
-  // Any trouble with the circuit should show now, and not in mid-shot.
-  const Round ends = rounds_around(chances_.folding.slots() + steps_.folding().slots(), kEndless).second;
-  const Round length = shot_length != kEndless ? shot_length : steps_.shortest();
-  for (Round round = 0; round < ends; round++) {
-    if (shot_length == kEndless) plan(round, kEndless);
-    if (round >= length) continue;
-    plan(round, length);
-    plan(length - 1 - round, length);
-  }
-}
+/// Makes the plans of whole shots, and adds what they share to the readout.
+class SoftReadout::Planner {
+ public:
+  Planner(const Model& model, const EdgeChances& chances, SoftReadout& readout)
+      : model_(model), chances_(chances), readout_(readout) {}
 
-std::pair<Round, Round> SoftReadout::rounds_around(Round round, Round length) const {
-  const Round reach = model_.backer_reach() + 1;
-  return {round - std::min(round, reach), std::min(round + reach, length - 1) + 1};
-}
-
-const SoftReadout::Plan& SoftReadout::plan(Round round, Round length) {
-  const uint64_t in_shot = length == kEndless ? UINT64_MAX : steps_.measurements(length);
-  key_.assign(1, chances_.folding.slot(round, length));
-  for (auto [r, end] = rounds_around(round, length); r < end; r++) {
-    key_.insert(key_.end(), {r - round, steps_.folding().slot(r, length), model_.kind_index(r, length),
-                             noise_.place_of(steps_.measurements_before(r, length), in_shot)});
-  }
-  auto known = plans_.find(key_);
-  if (known == plans_.end()) known = plans_.emplace(key_, make_plan(round, length)).first;
-  return known->second;
-}
-
-std::map<uint64_t, std::vector<SoftReadout::Place>> SoftReadout::find_detectors(Round round,
-                                                                                Round length) const {
-  std::map<uint64_t, std::vector<Place>> found;
-  const uint64_t own_end = steps_.measurements_before(round + 1, length);
-  for (const auto& [detector, back] : steps_.at(round, length).readings()) found[own_end - back];
-  for (auto [r, end] = rounds_around(round, length); r < end; r++) {
-    const uint64_t its_end = steps_.measurements_before(r + 1, length);
-    for (const auto& [detector, back] : steps_.at(r, length).readings()) {
-      if (const auto known = found.find(its_end - back); known != found.end())
-        known->second.emplace_back(r, detector);
+  /// By round.
+  std::vector<Plan> plan_shot(std::vector<Misreading> results, Round length) {
+    results_ = std::move(results);
+    length_ = length;
+    const ResultEdges finder(model_, chances_, length);
+    std::map<SlabEdge, Sources> by_edge;
+    for (uint32_t measurement = 0; measurement < results_.size(); measurement++) {
+      const std::vector<SlabEdge> edges = edges_of(measurement, finder);
+      for (const SlabEdge edge : edges) {
+        const PartSet backing = backing_parts(edge, edges);
+        if (backing != bit_of(Part::kHeralds))
+          add(measurement, backing != 0 ? 1 - kTrustInGuide : 1, by_edge[edge]);
+      }
     }
-  }
-  return found;
-}
-
-std::optional<SoftReadout::Place> SoftReadout::find_edge(Place from, const Place* to, Round length) const {
-  const RoundKind& kind = model_.kind(from.first, length);
-  if (to != nullptr && to->first > from.first + 1) return std::nullopt;
-  const Far far = to == nullptr             ? Far::kBoundary
-                  : to->first == from.first ? Far::kSameRound
-                                            : Far::kNextRound;
-  DetectorIndex own = from.second;
-  DetectorIndex other = to == nullptr ? 0 : to->second;
-  if (far == Far::kSameRound && kind.vertex_of[other] < kind.vertex_of[own]) std::swap(own, other);
-  const VertexIndex vertex = kind.vertex_of[own];
-  for (EdgeIndex e = kind.vertex_edges[vertex]; e < kind.vertex_edges[vertex + 1]; e++) {
-    if (kind.edges[e].far == far && kind.edges[e].to == other) return Place{from.first, e};
-  }
-  return std::nullopt;
-}
-
-std::vector<SoftReadout::Place> SoftReadout::find_edges(std::vector<Place> detectors, Round length) const {
-  std::vector<Place> edges;
-  for (size_t first = 0; first < detectors.size(); first++) {
-    std::optional<Place> edge;
-    for (size_t second = first + 1; !edge && second < detectors.size(); second++) {
-      edge = find_edge(detectors[first], &detectors[second], length);
-      if (edge) detectors.erase(detectors.begin() + static_cast<ptrdiff_t>(second));
+    std::vector<Plan> plans(length);
+    for (const auto& [edge, sources] : by_edge) {
+      const StartChances& chances = finder.chances(edge.round).of_edges[edge.edge];
+      plans[edge.round].emplace_back(source_for(edge.round, sources, chances),
+                                     shift_item(edge.edge, {kLeastShift, kLeastShift}));
     }
-    if (!edge) edge = find_edge(detectors[first], nullptr, length);
-    if (!edge) return {};
-    edges.push_back(*edge);
+    return plans;
   }
-  return edges;
-}
 
-SoftReadout::Plan SoftReadout::make_plan(Round round, Round length) {
-  const std::vector<StartChances>& chances = chances_.by_slot[chances_.folding.slot(round, length)];
-  if (chances.size() != model_.kind(round, length).first_absent())
-    throw Error("its model wasn't compiled from the error model that is given for soft readout");
-  if (chances.size() > kShiftableEdges)
-    throw Error("a round has {} edges, and soft readout allows {}", chances.size(), kShiftableEdges);
-  const uint64_t in_shot = length == kEndless ? UINT64_MAX : steps_.measurements(length);
-  const uint64_t end = steps_.measurements_before(round + 1, length);
-  const auto own_chance = [&](uint64_t measurement) {
-    return noise_.at(noise_.place_of(measurement, in_shot));
+ private:
+  /// The measurements that one item depends on.
+  struct Sources {
+    std::vector<uint32_t> measurements;
+    double sum = 0;     ///< Of their own chances,
+    double guided = 0;  ///< and of what a guided weight counts of each.
   };
 
-  std::map<EdgeIndex, std::vector<int32_t>> by_edge;
-  for (const auto& [measurement, detectors] : find_detectors(round, length)) {
-    const std::vector<Place> edges = find_edges(detectors, length);
-    const double own = own_chance(measurement);
-    if (own == 0 && edges.size() != 1) continue;
-    if (own > 0.5)
-      throw Error("measurement {} is likelier wrong than right, so its readout can't be soft", measurement);
-    if (edges.empty())
-      throw Error("the error model has no edges for a wrong result of measurement {}", measurement);
-    for (const auto& [its_round, edge] : edges) {
-      if (its_round == round) by_edge[edge].push_back(static_cast<int32_t>(measurement - end));
-    }
+  void add(uint32_t measurement, double guided_share, Sources& sources) const {
+    sources.measurements.push_back(measurement);
+    sources.sum += results_[measurement].chance;
+    sources.guided += guided_share * results_[measurement].chance;
   }
 
-  Plan plan;
-  for (const auto& [edge, measurements] : by_edge) {
+  Part part_of(SlabEdge edge) const { return model_.kind(edge.round, length_).edges[edge.edge].part; }
+
+  /// Of one of an error's edges.
+  PartSet backing_parts(SlabEdge edge, std::span<const SlabEdge> all) const {
+    if (part_of(edge) == Part::kHeralds) return 0;
+    PartSet others = 0;
+    for (const SlabEdge other : all) others |= other == edge ? 0 : bit_of(part_of(other));
+    return backing_among(others, ~bit_of(part_of(edge)) | model_.parts().tangled);
+  }
+
+  void note_flaw(uint32_t measurement, std::string_view what) {
+    if (!readout_.flaw_)
+      readout_.flaw_ =
+          fmt::format("line {}: a result can't be soft, since {}", results_[measurement].line, what);
+  }
+
+  std::vector<SlabEdge> edges_of(uint32_t measurement, const ResultEdges& finder) {
+    const Misreading& result = results_[measurement];
+    if (result.detectors.empty()) return {};
+    std::vector<SlabEdge> edges = finder.find(result);
+    if (result.chance > 0.5) {
+      note_flaw(measurement, "it is likelier wrong than right. Invert it");
+    } else if (result.is_ambiguous) {
+      note_flaw(
+          measurement,
+          "either of two flips before it may be its readout noise. Write that as its argument, as in M(p)");
+    } else if (result.chance != 0 && edges.empty()) {
+      note_flaw(
+          measurement,
+          "the error model has no edges with just its detectors and observables. It needs the circuit's "
+          "readout errors, at 1e-9 or more, and a distance of 3 or more");
+    } else if (result.chance != 0 || edges.size() == 1) {
+      return edges;
+    }
+    return {};
+  }
+
+  /// For an item of this round. `chances` include those that the circuit gives these measurements.
+  Source source_for(Round round, const Sources& sources, const StartChances& chances) {
+    const std::vector<uint32_t>& measurements = sources.measurements;
+    // Stim approximates the chances of exclusive errors.
+    constexpr double kClearlyLess = 0.8;
     double own = 0;
     float as_given = 0;
-    const uint32_t others = measurements.size() > 1 ? others_.size() : 0;
-    for (const int32_t each : measurements) {
-      own = either(own, own_chance(end + each));
-      as_given = static_cast<float>(either(as_given, static_cast<float>(own_chance(end + each))));
-      if (each != measurements[0]) others_.push_back(each - measurements[0]);
+    for (const uint32_t each : measurements) {
+      own = either(own, results_[each].chance);
+      as_given = static_cast<float>(either(as_given, static_cast<float>(results_[each].chance)));
     }
-    if (others != 0) others_.push_back(0);
-    plan.emplace_back(Source{measurements[0], others, table_for(chances[edge], own, level_of(as_given))},
-                      shift_item(edge, {kLeastShift, kLeastShift}));
-    lookback_ =
-        std::max<int64_t>(lookback_, -int64_t{measurements[0]} - steps_.at(round, length).measurements);
+    if (chances[0] < kClearlyLess * own)
+      note_flaw(measurements[0], "the error model has less noise on it than the circuit. Give both the same");
+    const int64_t first = measurements[0];
+    const int64_t end = readout_.steps_.measurements_before(round + 1, length_);
+    SG_CHECK(measurements.back() < end);
+    readout_.lookback_ =
+        std::max<int64_t>(readout_.lookback_, end - readout_.steps_.at(round, length_).measurements - first);
+    return {static_cast<int32_t>(first - end), place_others(measurements),
+            table_for(chances, own, level_of(as_given), sources.sum == 0 ? 1 : sources.guided / sources.sum)};
   }
-  return plan;
-}
 
-uint32_t SoftReadout::table_for(const StartChances& chances, double own, uint32_t own_level) {
-  const auto [known, is_new] = table_places_.try_emplace({chances, own}, tables_.size());
-  const auto weight_of = [&](double chance) {
-    return chance > 0 ? static_cast<int>(std::min<uint32_t>(chances_.scale.weight(chance), kMaxWeight))
-                      : kMaxWeight;
-  };
-  for (uint32_t level = 0; is_new && level < kLevels; level++) {
-    const auto shift_from = [&](double all) {
-      const double rest = all > own ? (all - own) / (1 - 2 * own) : 0;
-      return level == own_level ? 0 : weight_of(either(rest, chance_at(level))) - weight_of(all);
-    };
-    tables_.push_back(shift_item(0, {shift_from(chances[0]), shift_from(chances[1])}) - kFirstShiftItem);
+  uint32_t place_others(std::span<const uint32_t> measurements) {
+    if (measurements.size() == 1) return 0;
+    std::vector<uint32_t> offsets;
+    for (const uint32_t each : measurements.subspan(1)) offsets.push_back(each - measurements[0]);
+    offsets.push_back(0);
+    std::vector<uint32_t>& others = readout_.others_;
+    const auto [known, is_new] = others_places_.try_emplace(offsets, others.size());
+    if (is_new) others.insert(others.end(), offsets.begin(), offsets.end());
+    return known->second;
   }
-  return known->second;
+
+  /// For chances that include `own` for wrong readout, which has this level. The guided one has a share of
+  /// it.
+  uint32_t table_for(const StartChances& chances, double own, uint32_t own_level, double guided_share) {
+    std::vector<uint16_t>& tables = readout_.tables_;
+    const auto [known, is_new] = table_places_.try_emplace({chances, own, guided_share}, tables.size());
+    const auto weight_of = [&](double chance) {
+      return chance > 0 ? static_cast<int>(std::min<uint32_t>(chances_.scale.weight(chance), kMaxWeight))
+                        : kMaxWeight;
+    };
+    for (uint32_t level = 0; is_new && level < kLevels; level++) {
+      const auto shift_from = [&](double all, double share) {
+        const double rest = all > share * own ? (all - share * own) / (1 - 2 * share * own) : 0;
+        return level == own_level ? 0 : weight_of(either(rest, share * chance_at(level))) - weight_of(all);
+      };
+      tables.push_back(shift_item(0, {shift_from(chances[0], 1), shift_from(chances[1], guided_share)}) -
+                       kFirstShiftItem);
+    }
+    return known->second;
+  }
+
+  const Model& model_;
+  const EdgeChances& chances_;
+  SoftReadout& readout_;
+  std::map<std::vector<uint32_t>, uint32_t> others_places_;
+  std::map<std::tuple<StartChances, double, double>, uint32_t> table_places_;
+
+  // Of the shot.
+  std::vector<Misreading> results_;
+  Round length_ = 0;
+};
+
+SoftReadout::SoftReadout(const circuit::Circuit& circuit, std::string_view dem, const Model& model,
+                         Round shot_length)
+    : steps_(circuit, model, shot_length) {
+  for (const RoundKind& kind : model.kinds()) {
+    if (kind.first_absent() > kShiftableEdges)
+      throw Error("a round has {} edges, and soft readout allows {}", kind.first_absent(), kShiftableEdges);
+  }
+  const EdgeChances chances = compile_chances(dem);
+  const Folding& noise = chances.folding;
+  const bool is_endless = shot_length == kEndless;
+  const Round own = model.source_length();
+  const auto refuse_length = [&] {
+    throw Error("its noise doesn't repeat, so soft readout needs shots of {} rounds",
+                noise.period == 0 ? noise.head : own);
+  };
+  if (noise.period == 0 && shot_length != noise.head) refuse_length();
+
+  // Ever longer samples, until one shows how the plans repeat or is the whole shot.
+  constexpr int kMostEndlessSamples = 3;
+  const Round period = std::lcm<Round>(steps_.folding().period, noise.period);
+  Planner planner(model, chances, *this);
+  Round least = std::max(steps_.sampled(), 2 * (noise.slots() + 2 * period));
+  for (int samples = 0; !is_endless || samples < kMostEndlessSamples; samples++, least *= 3) {
+    Round length =
+        period == 0 ? shot_length : (least / period + 1) * period + (is_endless ? own : shot_length) % period;
+    if (!is_endless) length = std::min(length, shot_length);
+    const auto [shot, middle] = unroll_shot(circuit, model, length);
+    plans_ = planner.plan_shot(find_misreadings(circuit, shot), length);
+    folding_ = {.head = static_cast<uint32_t>(length)};
+    if (length == shot_length) return;
+    if (middle < noise.head || middle + period + noise.tail > length) continue;
+    if (const std::optional<Folding> folding = fold_rounds(plans_, middle, period)) {
+      folding_ = *folding;
+      if (is_endless) steps_.make_room_for(folding_);
+      return;
+    }
+  }
+  refuse_length();
 }
 
 }  // namespace seamgrid::device

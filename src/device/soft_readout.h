@@ -4,10 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "decode/rule.h"
-#include "device/readout_noise.h"
+#include "device/result_edges.h"
 #include "device/shot_steps.h"
-#include "model/edge_chances.h"
 #include "model/probability.h"
 
 namespace seamgrid::device {
@@ -19,8 +17,7 @@ Model model_for_soft_readout(const Model& model, Rule rule);
 void copy_flip_chances(std::span<const float> given, float* out);
 void copy_flip_chances(std::span<const double> given, float* out);
 
-/// Turns one shot's chances of wrong readout into its rounds' shifts (docs/soft-input.md). Use it from one
-/// thread at a time.
+/// Turns one shot's chances of wrong readout into its rounds' shifts (docs/soft-input.md). Immutable.
 class SoftReadout {
  public:
   // A chance's *level* is its exponent and the next three bits. So it is known to 6%, or a third of a usual
@@ -37,6 +34,7 @@ class SoftReadout {
     int32_t measurement;  ///< The first that flips it, as a negative offset from the end of its round's step.
     uint32_t others;      ///< In `others_`, or 0 if none does.
     uint32_t table;       ///< In `tables_`.
+    bool operator==(const Source&) const = default;
   };
   /// Gives the shifts, as an item has them. `end` is past the chances of the round's step.
   struct Reader {
@@ -55,41 +53,26 @@ class SoftReadout {
   /// In edge order: each of a round's edges that a measurement flips, with the item that its shifts add to.
   using Plan = std::vector<std::pair<Source, uint32_t>>;
 
-  /// `model` was compiled from `dem`. Throws `Error` if it has no edges for a noisy measurement.
-  SoftReadout(const circuit::Circuit& circuit, ShotSteps steps, std::string_view dem, Model model,
-              Round shot_length);
+  /// `model` was compiled from `dem`. Throws `Error` if they don't fit, or have no shots of this length.
+  SoftReadout(const circuit::Circuit& circuit, std::string_view dem, const Model& model, Round shot_length);
 
+  /// Why some result's chance can't replace the circuit's noise, with the remedy. It then changes no edge, so
+  /// whatever isn't a stored stream must be refused.
+  const std::optional<std::string>& flaw() const { return flaw_; }
   const ShotSteps& steps() const { return steps_; }
   /// The most measurements of earlier steps that a round reads.
   uint32_t lookback() const { return lookback_; }
-  /// It lasts as long as this does.
-  const Plan& plan(Round round, Round shot_length);
-  /// Valid until the next new plan.
+  const Plan& plan(Round round, Round shot_length) const { return plans_[folding_.slot(round, shot_length)]; }
   Reader reader() const { return {others_.data(), tables_.data()}; }
 
  private:
-  /// A round, and a detector or an edge in it.
-  using Place = std::pair<Round, uint32_t>;
+  class Planner;
 
-  /// The rounds that may share a measurement with this one.
-  std::pair<Round, Round> rounds_around(Round round, Round length) const;
-  /// By each measurement that the round reads: all its detectors, in order.
-  std::map<uint64_t, std::vector<Place>> find_detectors(Round round, Round length) const;
-  std::optional<Place> find_edge(Place from, const Place* to, Round length) const;
-  /// Those that flip just these detectors, or none.
-  std::vector<Place> find_edges(std::vector<Place> detectors, Round length) const;
-  Plan make_plan(Round round, Round length);
-  /// For an edge whose chances include `own` for wrong readout, which has this level.
-  uint32_t table_for(const StartChances& chances, double own, uint32_t own_level);
-
-  const ShotSteps steps_;
-  const Model model_;
-  const EdgeChances chances_;
-  const ReadoutNoise noise_;
+  ShotSteps steps_;
+  std::optional<std::string> flaw_;
   uint32_t lookback_ = 0;
-  std::map<std::vector<uint64_t>, Plan> plans_;  ///< By all that they depend on.
-  std::vector<uint64_t> key_;
-  std::map<std::pair<StartChances, double>, uint32_t> table_places_;
+  Folding folding_;
+  std::vector<Plan> plans_;          ///< By `Folding::slot`.
   std::vector<uint32_t> others_{0};  ///< Offsets from an edge's first measurement, and then 0.
   std::vector<uint16_t> tables_;     ///< Each has an item's shifts for each level of chance.
 };

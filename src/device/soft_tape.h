@@ -9,6 +9,8 @@ class SoftTape {
  public:
   explicit SoftTape(SoftReadout readout);
 
+  const SoftReadout& readout() const { return readout_; }
+
   /// Replaces all after the first `held`. Throws `Error` unless there is one from 0 to ½ for each
   /// measurement.
   void put(uint64_t held, size_t measurements, std::span<const float> chances);
@@ -23,7 +25,9 @@ class SoftTape {
  private:
   SoftReadout readout_;
   std::vector<float> chances_;
-  size_t cursor_;  ///< Invariant: it is at least the steps' lookback.
+  size_t cursor_;  ///< Invariant: it is at least the readout's lookback.
+  /// How many chances before the cursor are known. An earlier release may have saved too few.
+  int64_t known_ = INT32_MAX;
   std::vector<uint32_t> items_;
 };
 

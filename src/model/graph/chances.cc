@@ -1,9 +1,33 @@
 #include "model/graph/chances.h"
 
+#include <algorithm>
+
 #include "model/graph/guidance.h"
 #include "model/graph/order.h"
 
 namespace seamgrid {
+namespace {
+
+/// `start` is the first detector of the round of the error's first edge.
+void add_split(const Graph& graph, std::span<const uint32_t> edges, double chance, uint32_t start,
+               RoundChances& round) {
+  SplitError split{chance};
+  std::vector<uint32_t> detectors;
+  for (const uint32_t index : edges) {
+    const GraphEdge& edge = graph.edges[index];
+    const Ends ends{edge.low - start, edge.high == kNoDetector ? kNoDetector : edge.high - start};
+    split.pieces.push_back(ends);
+    detectors.push_back(ends.low);
+    if (ends.high != kNoDetector) detectors.push_back(ends.high);
+  }
+  std::ranges::sort(detectors);
+  if (std::ranges::adjacent_find(detectors) != detectors.end()) return;
+  std::ranges::sort(split.pieces);
+  std::vector<SplitError>& alike = round.splits[detectors];
+  alike.insert(std::ranges::upper_bound(alike, split, std::greater()), split);
+}
+
+}  // namespace
 
 EdgeChances find_chances(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
                          const Layers& layers, const Folding& folding) {
@@ -11,16 +35,24 @@ EdgeChances find_chances(const FlatDem& dem, const ObservableSets& observables, 
   const GraphParts parts = find_parts(graph, weighted, dem.loop);
   const RuleOrder order = find_rule_order(dem, graph, layers, weighted, parts, PointFinder(dem, layers));
   GuidanceFinder guidance(weighted, parts);
-  EdgeChances chances{weighted.scale, folding};
+  EdgeChances chances{weighted.scale, folding, std::vector<RoundChances>(folding.slots())};
+  std::vector<RoundChances*> by_round(layers.rounds());
   for (uint32_t slot = 0; slot < folding.slots(); slot++) {
     const uint32_t round =
         slot < folding.head + folding.period ? slot : layers.rounds() - (folding.slots() - slot);
-    std::vector<StartChances>& own = chances.by_slot.emplace_back();
+    RoundChances& own = *(by_round[round] = &chances.by_slot[slot]);
     const uint32_t end = graph.first_edge[layers.starts[round + 1]];
     for (uint32_t place = graph.first_edge[layers.starts[round]]; place < end; place++) {
       const uint32_t edge = order.edges[place];
-      if (!weighted.is_absent(edge)) own.push_back(guidance.find(edge).start_chances);
+      if (!weighted.is_absent(edge)) own.of_edges.push_back(guidance.find(edge).start_chances);
     }
+  }
+  for (const JointError& error : weighted.joint_errors) {
+    const std::span<const uint32_t> edges = weighted.pieces_of(error);
+    if (edges.size() < 2) continue;
+    const uint32_t round = order.round_of[std::ranges::min(edges)];
+    if (by_round[round] != nullptr)
+      add_split(graph, edges, error.chance, layers.starts[round], *by_round[round]);
   }
   return chances;
 }

@@ -5,13 +5,6 @@
 #include "model/probability.h"
 
 namespace seamgrid {
-namespace {
-
-/// An error whose other pieces aren't in the guiding result probably didn't happen. But that result may be
-/// wrong, so only this share of its chance is taken off.
-constexpr double kTrustInGuide = 0.75;
-
-}  // namespace
 
 GuidanceFinder::GuidanceFinder(const WeightedGraph& weighted, const GraphParts& parts)
     : weighted_(weighted), parts_(parts), errors_(weighted.chances.size(), [&](const auto& add) {
@@ -42,7 +35,7 @@ void GuidanceFinder::sum_errors(uint32_t edge, PartSet guides) {
     PartSet backing = 0;
     for (const uint32_t other : weighted_.pieces_of(error))
       backing |= other == edge ? 0 : bit_of(parts_.of_edge[other]);
-    backing &= (backing & bit_of(Part::kHeralds)) != 0 ? bit_of(Part::kHeralds) : guides;
+    backing = backing_among(backing, guides);
     for (const uint32_t other : weighted_.pieces_of(error)) {
       if (other != edge && (backing & bit_of(parts_.of_edge[other])) != 0)
         shared_.emplace_back(other, error.chance);

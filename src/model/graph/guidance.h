@@ -8,6 +8,15 @@
 
 namespace seamgrid {
 
+/// An error whose other pieces aren't in the guiding result probably didn't happen. But that result may be
+/// wrong, so only this share of its chance is taken off.
+constexpr double kTrustInGuide = 0.75;
+
+/// Of the parts of an error's other pieces, those that back it on an edge with these guides.
+constexpr PartSet backing_among(PartSet others, PartSet guides) {
+  return others & ((others & bit_of(Part::kHeralds)) != 0 ? bit_of(Part::kHeralds) : guides);
+}
+
 /// How the results of earlier half-passes change one edge's weight.
 struct EdgeGuidance {
   struct Offer {
