@@ -92,6 +92,7 @@ void Kernel::start_batch(const kernel::Tables& tables, bool matches) {
     largest_batch_ = 0;
   }
   matches_ = matches;
+  prepare_half_pass_ = nullptr;
   if (matches_ && !matcher_) matcher_ = std::make_unique<matching::OnKernel>();
   kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;
@@ -132,7 +133,10 @@ void Kernel::append_edges(size_t window, Round begin, Round end, RoundLists& edg
   kernel::append_edges(*state_, window, begin, end, edges);
 }
 
-void Kernel::start(const HalfPass& pass) { pass_ = pass; }
+void Kernel::start(const HalfPass& pass) {
+  pass_ = pass;
+  if (prepare_half_pass_) prepare_half_pass_(pass);
+}
 
 Progress Kernel::advance() {
   kernel::State& state = *state_;

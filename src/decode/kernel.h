@@ -61,6 +61,10 @@ class Kernel final : public HalfPassRunner {
   void observe(Observer observer) { observer_ = std::move(observer); }
   /// From now on it calls that with each batch that is about to run.
   void before_each_run(std::function<void(kernel::State&)> prepare) { prepare_ = std::move(prepare); }
+  /// Until the next batch, it calls that before each half-pass. `append_edges` then gives the results so far.
+  void before_each_half_pass(std::function<void(const HalfPass&)> prepare) {
+    prepare_half_pass_ = std::move(prepare);
+  }
 
   StepClock& clock();
   /// Between batches, a grid's slice on the same thread may work in this memory.
@@ -72,6 +76,7 @@ class Kernel final : public HalfPassRunner {
   bool matches_ = false;
   Observer observer_;
   std::function<void(kernel::State&)> prepare_;
+  std::function<void(const HalfPass&)> prepare_half_pass_;
   std::function<bool()> is_hopeless_;  ///< During `run`.
   HalfPass pass_{};
   size_t largest_batch_ = 0;    ///< In positions, with an awake row as sixteen.

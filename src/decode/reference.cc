@@ -74,24 +74,27 @@ std::vector<SlabEdge> edges_of_heralds(const SlabGraph& graph, RoundsView defect
   return edges;
 }
 
-int shift_in(Shifts shifts, const Link& link, PartSet guides) {
-  if (shifts.empty() || link.round < 0) return 0;
-  const auto own = std::ranges::equal_range(shifts[link.round], link.edge, {}, shifted_edge);
-  return own.empty() ? 0 : shift_of(own.back(), takes_guided_shifts(guides));
-}
-
 int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, const Results& results,
-                      Shifts shifts) {
+                      Shifts shifts, bool shifts_offers) {
   if (link.weight == 0) return 0;
+  const auto items = [&](int64_t round) {
+    return shifts.empty() || round < 0 ? Shifts::value_type() : shifts[round];
+  };
   const RoundKind& kind = graph.kind(link.round);
   const int64_t start = kind.start_weight(link.edge, guides);
-  int64_t weight = std::clamp<int64_t>(start + shift_in(shifts, link, guides), kMinWeight, kMaxWeight);
-  if (guides == 0) return weight;
-  for (const Backer& backer : kind.backers_of(link.edge)) {
-    if (backer.offer < start && results.has(link.round + backer.round_offset, backer.edge, guides))
+  int64_t weight = start + shift_of_edge(items(link.round), link.edge, takes_guided_shifts(guides));
+  for (const Backer& backer : guides == 0 ? std::span<const Backer>() : kind.backers_of(link.edge)) {
+    const int64_t round = link.round + backer.round_offset;
+    if (!results.has(round, backer.edge, guides)) continue;
+    if (shifts_offers) {
+      const int own = shift_of_offer(items(link.round), kind, &backer - kind.backers.data());
+      weight =
+          std::min<int64_t>(weight, backer.offer + own - shift_of_edge(items(round), backer.edge, false));
+    } else if (backer.offer < start) {
       weight = std::min<int64_t>(weight, backer.offer);
+    }
   }
-  return weight;
+  return std::clamp<int64_t>(weight, kMinWeight, kMaxWeight);
 }
 
 }  // namespace
@@ -116,7 +119,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   reference::Reaches reaches;
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
-      return guided_weight(graph, link, pass.guides, results, shifts);
+      return guided_weight(graph, link, pass.guides, results, shifts, model.version() == kRevisedVersion);
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);

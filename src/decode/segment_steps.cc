@@ -12,6 +12,7 @@
 #include "decode/ratios/clusters.h"
 #include "decode/reference.h"
 #include "decode/round_bounds.h"
+#include "decode/shifted_offers.h"
 #include "decode/shifter.h"
 #include "decode/syndrome_check.h"
 #include "rounds/steering.h"
@@ -145,6 +146,7 @@ struct SegmentSteps::State {
   OpenJunction junction;
   SteeredRounds steered;
   ItemShifter shifter;
+  ShiftedOffers offers;
 
   /// Appends some rounds of the window's result, with the likely edges toggled.
   void append_kept(const Model& model, Round shot_length, Round begin, Round end, WindowEdges& edges,
@@ -192,7 +194,7 @@ struct SegmentSteps::State {
   }
 
   /// The batch's half-passes. False if one is stuck.
-  bool run(const KernelModel& model, Rule rule, std::function<bool()> is_hopeless) {
+  bool run(const KernelModel& model, Rule rule, const Slab& first_window, std::function<bool()> is_hopeless) {
     feeds_ensemble = rule == Rule::kEnsemble;
     if (feeds_ensemble && !ensemble) {
       kernel.observe([this, &fed = ensemble.emplace()](const HalfPass& pass, const kernel::State& state) {
@@ -200,8 +202,14 @@ struct SegmentSteps::State {
       });
     }
     if (model.model().steering() != Steering::kNone &&
-        !std::ranges::all_of(steered.shifts, std::ranges::empty))
+        !std::ranges::all_of(steered.shifts, std::ranges::empty)) {
       shifter.start(kernel.state(), model.half_passes(rule), steered.shifts);
+      if (model.model().version() == kRevisedVersion) {
+        kernel.before_each_half_pass([&](const HalfPass& pass) {
+          shifter.take_offers(offers.find(model, first_window, steered.shifts, pass, kernel));
+        });
+      }
+    }
     return kernel.run(model.half_passes(rule), usual_check_table(model), std::move(is_hopeless));
   }
 
@@ -292,7 +300,7 @@ void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span
         return state_->is_bound_to_stick(model.model(), input);
       });
     };
-    if (added != 0 && state_->run(model, rule, std::ref(is_hopeless))) {
+    if (added != 0 && state_->run(model, rule, left[0].segment.window, std::ref(is_hopeless))) {
       for (size_t window = 0; window < added; window++) {
         if (const Slab& slab = left[window].segment.window; rule == Rule::kEnsemble) {
           WholeEdges edges(state_->ensemble->refine(model, kernel(), window, slab), slab.begin);

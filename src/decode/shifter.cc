@@ -19,14 +19,14 @@ Row row_at(const uint8_t* bytes) {
 Row least(Row a, Row b) { return a < b ? a : b; }
 Row greatest(Row a, Row b) { return a > b ? a : b; }
 
-/// `weights` are the `start` weights, where no offer has lowered them.
-Row shifted(Row weights, Row start, Row shifts) {
+/// `offers` has 255 where there is none.
+Row shifted(Row offers, Row start, Row shifts) {
   constexpr uint8_t kBias = -kLeastShift;
   constexpr Row kNoEdges = Row{} + kernel::kNoEdge;
   constexpr Row kOwn{0, 255};
   static_assert(kernel::kOwnLane == 1);
   Row row = least(greatest(start + shifts, Row{} + (kBias + kMinWeight)) - kBias, Row{} + kMaxWeight);
-  row = least(row, weights | Row(weights == start));
+  row = least(row, offers);
   row = greatest(row, (Row(start == kNoEdges) & kNoEdges) | kOwn);
   Row lightest = least(row, Row(Halves{Halves(row)[1], Halves(row)[0]}));
   lightest = least(lightest, Row(Halves(lightest) >> 32));
@@ -42,6 +42,7 @@ void Shifter::attach(kernel::State& state) {
   weigh_plainly_ = std::exchange(weigh, weigh_shifted);
   state.steps = this;
   weighting_ = nullptr;
+  offers_ = nullptr;
 }
 
 void Shifter::weigh_shifted(kernel::State& state, kernel::RowList& rows, size_t begin,
@@ -61,10 +62,14 @@ void Shifter::weigh_shifted(kernel::State& state, kernel::RowList& rows, size_t 
   kernel::Weights* const out = self.shifted_.room(self.shifted_count_) + first;
   const kernel::RowColumns columns(rows, begin);
   const uint8_t* const weights = state.weights;
+  const NamedOffers* const given = self.offers_;
   self.look_up(state, {columns.position, size}, out);
   for (size_t i = 0; i < size; i++) {
-    const Row row =
-        shifted(row_at(weights + columns.weights[i]), row_at(start + stencils[i]), row_at(out[i].data()));
+    const Row own = row_at(start + stencils[i]);
+    const Row lowered = row_at(weights + columns.weights[i]);
+    const Row offers = given == nullptr ? lowered | Row(lowered == own)
+                                        : row_at(given->row(state.which_part(), columns.position[i]));
+    const Row row = shifted(offers, own, row_at(out[i].data()));
     std::memcpy(out[i].data(), &row, sizeof row);
     columns.weights[i] = sizeof(kernel::Weights) * (first + i);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "decode/kernel/steps.h"
+#include "decode/named_offers.h"
 #include "rounds/steering.h"
 
 namespace seamgrid {
@@ -10,6 +11,9 @@ namespace seamgrid {
 class Shifter : private kernel::Steps {
  public:
   virtual ~Shifter() = default;
+
+  /// For the rest of the batch, these replace the offers that the kernel finds.
+  void take_offers(const NamedOffers& offers) { offers_ = &offers; }
 
  protected:
   /// By lane: its edge's shift, less kLeastShift.
@@ -29,6 +33,7 @@ class Shifter : private kernel::Steps {
   const kernel::Weighting* weighting_ = nullptr;  ///< That of `shifted_`.
   kernel::Buffer<kernel::Weights> shifted_;
   size_t shifted_count_ = 0;
+  const NamedOffers* offers_ = nullptr;
 };
 
 /// For shifts that come as items.

@@ -3,6 +3,7 @@
 #include "decode/reference.h"
 #include "decode/shot_decoder.h"
 #include "model/fixtures.testing.h"
+#include "model/revised.h"
 #include "rounds/codec.h"
 #include "rounds/sample.testing.h"
 #include "rounds/steering.h"
@@ -12,7 +13,7 @@ namespace {
 
 using Random = std::mt19937_64;
 
-/// Shifts a third of all edges, by up to `most` each way.
+/// Shifts a third of all edges, and of all offers if the model has that, by up to `most` each way.
 RoundLists with_shifts(const Model& model, RoundsView defects, int most, Random& random) {
   const auto draw = [&] { return static_cast<int>(random() % (2 * most + 1)) - most; };
   RoundLists rounds;
@@ -20,6 +21,11 @@ RoundLists with_shifts(const Model& model, RoundsView defects, int most, Random&
     rounds.items.insert(rounds.items.end(), defects[r].begin(), defects[r].end());
     for (EdgeIndex e = 0; e < model.kind(r, defects.rounds()).edges.size(); e++) {
       if (random() % 3 == 0) rounds.items.push_back(shift_item(e, {draw(), draw()}));
+    }
+    const RoundKind& kind = model.kind(r, defects.rounds());
+    for (size_t backer = 0; model.version() == kRevisedVersion && backer < kind.backers.size(); backer++) {
+      if (random() % 3 == 0)
+        rounds.items.push_back(offer_item(kind, backer, std::clamp(draw(), kLeastShift, kGreatestShift)));
     }
   }
   Bytes code;
@@ -47,13 +53,14 @@ std::string dem_of(uint64_t seed) {
                          : random_graph_dem(seed);
 }
 
-TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) {
+void expect_references_edges(bool is_revised, std::string (*dem_for)(uint64_t)) {
   int changed = 0;
   for (uint64_t seed = 0; seed < 40; seed++) {
     Random random(seed);
-    const NoisyModel noisy = compile_noisy_model(dem_of(seed), "test");
+    const NoisyModel noisy = compile_noisy_model(dem_for(seed), "test");
     const Model hard = with_short_windows(noisy.model);
-    const Model model = hard.steered(Steering::kWeights);
+    const Model steered = hard.steered(Steering::kWeights);
+    const Model model = is_revised ? revised(steered) : steered;
     const Round length = model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;
     const RoundLists unmoved = with_shifts(model, defects, 0, random);
@@ -76,6 +83,28 @@ TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) {
     }
   }
   EXPECT_GT(changed, 60);
+}
+
+TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) { expect_references_edges(false, dem_of); }
+
+TEST(Shifts, OfOffersDoToo) {
+  expect_references_edges(true, [](uint64_t seed) {
+    Random random(seed);
+    return seed % 8 == 2 ? chains_dem({.heralds = 2, .backers = 3, .delay = 4}, random) : dem_of(seed);
+  });
+}
+
+TEST(Shifts, OfOffersNeedARevisedModelAndOneOfItsBackers) {
+  const Model steered = compile_model("error(0.1) D0 D1 ^ D2 D3", "test").steered(Steering::kWeights);
+  const auto takes = [](const Model& model, uint32_t backer) {
+    RoundLists rounds;
+    rounds.add_round(std::array{static_cast<uint32_t>(offer_item(model.kinds()[0], backer, 0))});
+    SteeredRounds read;
+    return SteeringCode(model).read(rounds, 0, model.source_length(), read);
+  };
+  EXPECT_FALSE(takes(steered, 0));
+  EXPECT_TRUE(takes(revised(steered), 0));
+  EXPECT_FALSE(takes(revised(steered), steered.kinds()[0].backers.size()));
 }
 
 TEST(Shifts, OfAnEdgeThatTheRoundLacksFailTheShot) {

@@ -18,6 +18,7 @@ class CircuitConverter final : public Converter {
   void end_shot(const Measurements& rest, Outbox& outbox);
   uint32_t sweep_bits() const { return steps_.sweep_bits(); }
   void check_row_width(uint64_t width) const;
+  SoftTape* soft() const { return soft_.get(); }
 
   std::string_view unit() const override { return "measurement"; }
   uint64_t taken() const override { return converted_ + tape_.held(); }

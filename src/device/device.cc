@@ -33,14 +33,14 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
   if (!soft_dem)
     return open(model, for_the_circuit([&] { return device::ShotSteps(circuit, model, length); }), nullptr);
 
-  const Model steered = device::model_for_soft_readout(model, options.rule.value_or(kDefaultRule));
   const auto readout =
       for_the_circuit([&] { return device::SoftReadout(circuit, *soft_dem, model, length); });
   // An earlier release may have stored a stream of such a circuit, which must still open.
   const std::optional<std::string>& flaw = readout.flaw();
   if (flaw && (options.cluster == nullptr || !options.cluster->has_stream(options.stream)))
     throw Error("the circuit: {}", *flaw);
-  return open(steered, readout.steps(), std::make_unique<device::SoftTape>(readout));
+  return open(readout.steer(model, options.rule.value_or(kDefaultRule)), readout.steps(),
+              std::make_unique<device::SoftTape>(readout));
 }
 
 }  // namespace
@@ -48,7 +48,10 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
                std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem)
     : DeviceStream(
-          make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()), soft_dem)) {}
+          make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()), soft_dem)) {
+  if (soft_dem)
+    core_->with_converter<CircuitConverter>([&](auto& converter) { converter.soft()->suit(this->model()); });
+}
 
 std::optional<Refusal> Device::append_measurements(const Measurements& piece, Duration timeout) {
   return core_->append<CircuitConverter>(

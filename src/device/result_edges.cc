@@ -18,7 +18,8 @@ const RoundChances& ResultEdges::chances(Round round) const {
   const bool is_tail = left <= std::min(model_.folding().tail, folding.slots());
   const RoundChances& found =
       chances_.by_slot.at(is_tail ? folding.slots() - left : folding.slot(round, length_));
-  if (found.of_edges.size() != model_.kind(round, length_).first_absent())
+  const RoundKind& kind = model_.kind(round, length_);
+  if (found.of_edges.size() != kind.first_absent() || found.of_backers.size() != kind.backers.size())
     throw Error("its model wasn't compiled from the error model that is given for soft readout");
   return found;
 }

@@ -6,19 +6,26 @@
 #include "base/scratch.h"
 #include "decode/schedule.h"
 #include "device/readout_shifter.h"
+#include "device/soft_tape.h"
 #include "rounds/samples/bits.h"
 
 namespace seamgrid {
 
 SoftDecoder::SoftDecoder(const circuit::Circuit& circuit, std::string_view dem, const Model& hard, Rule rule)
-    : tables_(hard),
+    : SoftDecoder(device::SoftReadout(circuit, dem, hard, hard.source_length()), hard, rule) {}
+
+SoftDecoder::SoftDecoder(device::SoftReadout readout, const Model& hard, Rule rule)
+    : tables_(readout.shifts_offers() ? readout.steer(hard, rule) : hard),
       decoder_(tables_, rule),
       length_(hard.source_length()),
       detectors_(whole_shot_detectors(hard)),
-      measurements_(circuit.counts.measurements) {
-  const Model steered = device::model_for_soft_readout(hard, rule);
-  device::SoftReadout readout(circuit, dem, hard, length_);
+      measurements_(readout.steps().measurements(length_)) {
   if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
+  if (readout.shifts_offers()) {
+    tape_ = std::make_unique<device::SoftTape>(std::move(readout));
+    return;
+  }
+  const Model steered = readout.steer(hard, rule);
   shifter_ = std::make_unique<device::ReadoutShifter>(std::move(readout), steered);
   // So many should stay in the cache.
   constexpr size_t kBatchMeasurements = 1 << 16;
@@ -39,14 +46,20 @@ void SoftDecoder::add_shot(ByteView detectors, std::span<const Number> chances) 
   shots_.push_back(detectors);
   // The next batch's probably follow, and reading them from memory would take as long as decoding.
   const auto end = std::bit_cast<uintptr_t>(chances.data() + chances.size());
-  shifter_->prefetch(end, end + shots_.size() * chances.size_bytes());
+  if (shifter_) shifter_->prefetch(end, end + shots_.size() * chances.size_bytes());
 }
 template void SoftDecoder::add_shot(ByteView, std::span<const float>);
 template void SoftDecoder::add_shot(ByteView, std::span<const double>);
 
 RoundsView SoftDecoder::start_shot(size_t shot) {
   first_decoded_ = shot;
-  return splitter_.split(model(), length_, 0, length_, shots_[shot]);
+  const RoundsView defects = splitter_.split(model(), length_, 0, length_, shots_[shot]);
+  if (!tape_) return defects;
+  tape_->put(0, measurements_, {&chances_[shot * measurements_], measurements_});
+  defects_.clear();
+  for (Round round = 0; round < length_; round++)
+    defects_.add_round(tape_->take_round(defects[round], round, length_));
+  return defects_;
 }
 
 bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
@@ -67,7 +80,7 @@ bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
 
 size_t SoftDecoder::predict(std::span<uint64_t> observables) {
   const size_t words = model().observables(0).size();
-  size_t explained = predict_together(observables) ? shots_.size() : 0;
+  size_t explained = !tape_ && predict_together(observables) ? shots_.size() : 0;
   while (explained < shots_.size() &&
          decoder_.predict(length_, start_shot(explained), observables.subspan(explained * words, words)))
     explained++;

@@ -10,7 +10,9 @@ namespace seamgrid {
 
 namespace device {
 class ReadoutShifter;
-}
+class SoftReadout;
+class SoftTape;
+}  // namespace device
 
 /// Decodes a circuit's whole shots, each with its own chances of wrong readout (docs/soft-input.md). Use it
 /// from one thread at a time.
@@ -39,7 +41,9 @@ class SoftDecoder {
   std::optional<RoundLists> correct();
 
  private:
-  /// Its defects, for the decoder's next call.
+  SoftDecoder(device::SoftReadout readout, const Model& hard, Rule rule);
+
+  /// Its rounds, for the decoder's next call.
   RoundsView start_shot(size_t shot);
   bool predict_together(std::span<uint64_t> observables);
 
@@ -48,7 +52,9 @@ class SoftDecoder {
   const Round length_;
   const uint64_t detectors_;
   const uint64_t measurements_;
+  // One of these two is null. Only the second, which makes a device's items, can shift offers.
   std::unique_ptr<device::ReadoutShifter> shifter_;
+  std::unique_ptr<device::SoftTape> tape_;
   size_t batch_size_ = 1;
 
   std::vector<ByteView> shots_;

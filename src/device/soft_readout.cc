@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "model/graph/guidance.h"
 #include "model/probability.h"
+#include "model/revised.h"
 #include "rounds/steering.h"
 
 namespace seamgrid::device {
@@ -46,10 +47,11 @@ void copy_checked(std::span<const Number> given, float* out) {
 
 }  // namespace
 
-Model model_for_soft_readout(const Model& model, Rule rule) {
+Model SoftReadout::steer(const Model& model, Rule rule) const {
   if (!has_rule(kSteeredVersion, rule))
     throw Error(R"(the rule "{}" takes no soft readout; use "accurate")", rule_name(rule));
-  return model.steered(Steering::kWeights);
+  const Model steered = model.steered(Steering::kWeights);
+  return shifts_offers_ ? revised(steered) : steered;
 }
 
 void copy_flip_chances(std::span<const float> given, float* out) {
@@ -72,12 +74,20 @@ class SoftReadout::Planner {
     length_ = length;
     const ResultEdges finder(model_, chances_, length);
     std::map<SlabEdge, Sources> by_edge;
+    std::map<std::pair<Round, uint32_t>, Sources> by_backer;
     for (uint32_t measurement = 0; measurement < results_.size(); measurement++) {
       const std::vector<SlabEdge> edges = edges_of(measurement, finder);
       for (const SlabEdge edge : edges) {
         const PartSet backing = backing_parts(edge, edges);
         if (backing != bit_of(Part::kHeralds))
           add(measurement, backing != 0 ? 1 - kTrustInGuide : 1, by_edge[edge]);
+        for (const SlabEdge other : edges) {
+          const std::optional<uint32_t> backer = find_backer(edge, other);
+          if (backer && (backing & bit_of(part_of(other))) != 0)
+            add(measurement, 1, by_backer[{edge.round, *backer}]);
+        }
+        readout_.shifts_offers_ |=
+            backing != 0 || (part_of(edge) == Part::kHeralds && results_[measurement].chance != 0);
       }
     }
     std::vector<Plan> plans(length);
@@ -86,10 +96,20 @@ class SoftReadout::Planner {
       plans[edge.round].emplace_back(source_for(edge.round, sources, chances),
                                      shift_item(edge.edge, {kLeastShift, kLeastShift}));
     }
+    for (const auto& [place, sources] : by_backer) {
+      const auto [round, backer] = place;
+      const uint64_t item = offer_item(model_.kind(round, length), backer, kLeastShift);
+      if (item > UINT32_MAX) throw Error("a round has more edges and backers than soft readout allows");
+      plans[round].emplace_back(
+          source_for(round, sources, {finder.chances(round).of_backers[backer], kNoChance}), item);
+    }
     return plans;
   }
 
  private:
+  /// In place of the guided chance, for an item that has only one shift.
+  static constexpr double kNoChance = -1;
+
   /// The measurements that one item depends on.
   struct Sources {
     std::vector<uint32_t> measurements;
@@ -111,6 +131,15 @@ class SoftReadout::Planner {
     PartSet others = 0;
     for (const SlabEdge other : all) others |= other == edge ? 0 : bit_of(part_of(other));
     return backing_among(others, ~bit_of(part_of(edge)) | model_.parts().tangled);
+  }
+
+  /// Its place in `RoundKind::backers`.
+  std::optional<uint32_t> find_backer(SlabEdge edge, SlabEdge by) const {
+    const RoundKind& kind = model_.kind(edge.round, length_);
+    for (const Backer& backer : kind.backers_of(edge.edge)) {
+      if (SlabEdge{edge.round + backer.round_offset, backer.edge} == by) return &backer - kind.backers.data();
+    }
+    return std::nullopt;
   }
 
   void note_flaw(uint32_t measurement, std::string_view what) {
@@ -187,8 +216,8 @@ class SoftReadout::Planner {
         const double rest = all > share * own ? (all - share * own) / (1 - 2 * share * own) : 0;
         return level == own_level ? 0 : weight_of(either(rest, share * chance_at(level))) - weight_of(all);
       };
-      tables.push_back(shift_item(0, {shift_from(chances[0], 1), shift_from(chances[1], guided_share)}) -
-                       kFirstShiftItem);
+      const int guided = chances[1] == kNoChance ? kLeastShift : shift_from(chances[1], guided_share);
+      tables.push_back(shift_item(0, {shift_from(chances[0], 1), guided}) - kFirstShiftItem);
     }
     return known->second;
   }

@@ -10,9 +10,6 @@
 
 namespace seamgrid::device {
 
-/// The same graph, steered. Throws `Error` if the rule can't decode that.
-Model model_for_soft_readout(const Model& model, Rule rule);
-
 /// Copies chances that results were read wrongly. Throws `Error` unless each is from 0 to ½.
 void copy_flip_chances(std::span<const float> given, float* out);
 void copy_flip_chances(std::span<const double> given, float* out);
@@ -29,7 +26,7 @@ class SoftReadout {
     return std::max(std::bit_cast<int32_t>(chance) >> kLevelShift, kLowestBits) - kLowestBits;
   }
 
-  /// What an edge's shifts depend on.
+  /// What an item's shifts depend on.
   struct Source {
     int32_t measurement;  ///< The first that flips it, as a negative offset from the end of its round's step.
     uint32_t others;      ///< In `others_`, or 0 if none does.
@@ -50,7 +47,8 @@ class SoftReadout {
       return tables[source.table + level_of(chance)];
     }
   };
-  /// In edge order: each of a round's edges that a measurement flips, with the item that its shifts add to.
+  /// Each of a round's edges and offers that depends on a measurement, with the item that its shifts add to.
+  /// The items rise.
   using Plan = std::vector<std::pair<Source, uint32_t>>;
 
   /// `model` was compiled from `dem`. Throws `Error` if they don't fit, or have no shots of this length.
@@ -59,6 +57,10 @@ class SoftReadout {
   /// Why some result's chance can't replace the circuit's noise, with the remedy. It then changes no edge, so
   /// whatever isn't a stored stream must be refused.
   const std::optional<std::string>& flaw() const { return flaw_; }
+  /// Whether a wrong result backs edges as one of several pieces, or as a herald. That takes kRevisedVersion.
+  bool shifts_offers() const { return shifts_offers_; }
+  /// The same graph, for rounds that hold the plans' items. Throws `Error` if the rule can't decode that.
+  Model steer(const Model& model, Rule rule) const;
   const ShotSteps& steps() const { return steps_; }
   /// The most measurements of earlier steps that a round reads.
   uint32_t lookback() const { return lookback_; }
@@ -70,6 +72,7 @@ class SoftReadout {
 
   ShotSteps steps_;
   std::optional<std::string> flaw_;
+  bool shifts_offers_ = false;
   uint32_t lookback_ = 0;
   Folding folding_;
   std::vector<Plan> plans_;          ///< By `Folding::slot`.

@@ -4,11 +4,16 @@
 
 #include "base/error.h"
 #include "base/scratch.h"
+#include "rounds/steering.h"
 
 namespace seamgrid::device {
 
 SoftTape::SoftTape(SoftReadout readout)
     : readout_(std::move(readout)), chances_(readout_.lookback()), cursor_(chances_.size()) {}
+
+void SoftTape::suit(const Model& model) {
+  if (readout_.shifts_offers() && model.version() != kRevisedVersion) without_offers_ = model;
+}
 
 void SoftTape::put(uint64_t held, size_t measurements, std::span<const float> chances) {
   if (chances.size() != measurements) {
@@ -26,7 +31,12 @@ void SoftTape::put(uint64_t held, size_t measurements, std::span<const float> ch
 
 std::span<const uint32_t> SoftTape::take_round(std::span<const uint32_t> defects, Round round,
                                                Round shot_length) {
-  const SoftReadout::Plan& plan = readout_.plan(round, shot_length);
+  std::span plan(readout_.plan(round, shot_length));
+  if (without_offers_) {
+    const size_t edges = without_offers_->kind(round, shot_length).edges.size();
+    plan = {plan.begin(), std::ranges::partition_point(
+                              plan, [&](const auto& each) { return shifted_edge(each.second) < edges; })};
+  }
   const uint32_t measurements = readout_.steps().at(round, shot_length).measurements;
   cursor_ += measurements;
   known_ += measurements;

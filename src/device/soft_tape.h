@@ -10,6 +10,8 @@ class SoftTape {
   explicit SoftTape(SoftReadout readout);
 
   const SoftReadout& readout() const { return readout_; }
+  /// For a stream that an earlier release stored, it leaves out the items that this model of it lacks.
+  void suit(const Model& model);
 
   /// Replaces all after the first `held`. Throws `Error` unless there is one from 0 to ½ for each
   /// measurement.
@@ -28,6 +30,7 @@ class SoftTape {
   size_t cursor_;  ///< Invariant: it is at least the readout's lookback.
   /// How many chances before the cursor are known. An earlier release may have saved too few.
   int64_t known_ = INT32_MAX;
+  std::optional<Model> without_offers_;
   std::vector<uint32_t> items_;
 };
 

@@ -29,6 +29,7 @@ struct SplitError {
 /// Detectors are numbered from the round's first, and on into later rounds.
 struct RoundChances {
   std::vector<StartChances> of_edges;  ///< By edge that isn't absent.
+  std::vector<double> of_backers;      ///< By `RoundKind::backers`: that of the errors that each backs.
   /// By all the detectors that they flip, of which the first is in this round. The likeliest comes first.
   std::map<std::vector<uint32_t>, std::vector<SplitError>> splits;
 };

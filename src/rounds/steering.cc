@@ -49,9 +49,10 @@ bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, Steer
       items = items.subspan(1);
     }
     const uint32_t slot = out.slots.empty() ? model_.slot(in_shot, shot_length) : out.slots.back();
-    const size_t edges = model_.kinds()[model_.slot_kinds()[slot]].edges.size();
-    if (!items.empty() && (items.front() < kFirstShiftItem || shifted_edge(items.back()) >= edges))
-      return false;
+    const RoundKind& kind = model_.kinds()[model_.slot_kinds()[slot]];
+    const uint64_t end =
+        offer_item(kind, model_.version() == kRevisedVersion ? kind.backers.size() : 0, kLeastShift);
+    if (!items.empty() && (items.front() < kFirstShiftItem || items.back() >= end)) return false;
     out.shifts.push_back(items);
     if (++in_shot == shot_length) in_shot = 0;
   }

@@ -1,12 +1,13 @@
 #pragma once
 
-// The rounds of a model of kSteeredVersion say more than their defects, by items past those of any detector.
+// The rounds of a steered model say more than their defects, by items past those of any detector.
 // So what they say is coded, saved and cut into windows as defects are. With W the most detectors in any of
 // the model's rounds, and S its slots, a round has:
 //
 //   its defects, below W;
 //   W + its slot, if the model has Steering::kWeightsAndSlot;
-//   a `shift_item` for each of its edges that is to weigh otherwise (docs/rule.md).
+//   a `shift_item` for each of its edges that is to weigh otherwise (docs/rule.md);
+//   under kRevisedVersion, an `offer_item` for each backer of its edges that is to offer otherwise.
 
 #include <algorithm>
 
@@ -42,7 +43,25 @@ constexpr int shift_of(uint32_t item, bool is_guided) {
   return static_cast<int>((item >> shift_place(is_guided)) % (1 << kShiftBits)) + kLeastShift;
 }
 
-/// By round: its shift items. Of several for one edge, the last counts.
+/// For one of `kind.backers`, with a shift from kLeastShift to kGreatestShift. They follow the edges' items.
+inline uint64_t offer_item(const RoundKind& kind, uint64_t backer, int shift) {
+  return kFirstShiftItem + (kind.edges.size() << 2 * kShiftBits) + (backer << kShiftBits) +
+         (shift - kLeastShift);
+}
+
+// Both take one round's items. Of several for one edge or backer, the last counts.
+
+inline int shift_of_edge(std::span<const uint32_t> items, EdgeIndex edge, bool is_guided) {
+  const auto own = std::ranges::equal_range(items, edge, {}, shifted_edge);
+  return own.empty() ? 0 : shift_of(own.back(), is_guided);
+}
+inline int shift_of_offer(std::span<const uint32_t> items, const RoundKind& kind, uint32_t backer) {
+  const auto end = std::upper_bound(items.begin(), items.end(), offer_item(kind, backer, kGreatestShift));
+  return end == items.begin() || end[-1] < offer_item(kind, backer, kLeastShift) ? 0
+                                                                                 : shift_of(end[-1], false);
+}
+
+/// By round: its shift items and offer items.
 using Shifts = std::span<const std::span<const uint32_t>>;
 
 /// Some consecutive rounds, taken apart.

@@ -8,6 +8,14 @@
 namespace seamgrid {
 namespace {
 
+void add_edge(EdgeGuidance edge, const RuleOrder& order, RoundChances& round) {
+  round.of_edges.push_back(edge.start_chances);
+  std::ranges::sort(edge.offers, {}, [&](const EdgeGuidance::Offer& offer) {
+    return std::pair(order.round_of[offer.backer], order.index_of[offer.backer]);
+  });
+  for (const EdgeGuidance::Offer& offer : edge.offers) round.of_backers.push_back(offer.shared);
+}
+
 /// `start` is the first detector of the round of the error's first edge.
 void add_split(const Graph& graph, std::span<const uint32_t> edges, double chance, uint32_t start,
                RoundChances& round) {
@@ -44,7 +52,7 @@ EdgeChances find_chances(const FlatDem& dem, const ObservableSets& observables, 
     const uint32_t end = graph.first_edge[layers.starts[round + 1]];
     for (uint32_t place = graph.first_edge[layers.starts[round]]; place < end; place++) {
       const uint32_t edge = order.edges[place];
-      if (!weighted.is_absent(edge)) own.of_edges.push_back(guidance.find(edge).start_chances);
+      if (!weighted.is_absent(edge)) add_edge(guidance.find(edge), order, own);
     }
   }
   for (const JointError& error : weighted.joint_errors) {

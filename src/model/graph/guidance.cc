@@ -63,7 +63,7 @@ void GuidanceFinder::find_offers() {
     for (; at < shared_.size() && shared_[at].first == backer; at++)
       together = either(together, shared_[at].second);
     const uint32_t offer = weighted_.scale.offer(weighted_.chances[backer], together);
-    if (offer < heaviest) found_.offers.push_back({backer, static_cast<Weight>(offer)});
+    if (offer < heaviest) found_.offers.push_back({backer, static_cast<Weight>(offer), together});
   }
 }
 

@@ -22,6 +22,7 @@ struct EdgeGuidance {
   struct Offer {
     uint32_t backer;  ///< An edge of the graph.
     Weight weight;
+    double shared;  ///< The chance of the errors that it backs.
   };
 
   GuidedWeights start_weights;

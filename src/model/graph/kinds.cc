@@ -89,7 +89,7 @@ class KindBuilder {
   void add_guidance(uint32_t index, KindArrays& kind) {
     const EdgeGuidance& found = guidance_.find(index);
     kind.guided_weights.push_back(found.start_weights);
-    for (const auto& [backer, offer] : found.offers) {
+    for (const auto& [backer, offer, shared] : found.offers) {
       const int32_t offset = order_.round_of[backer] - order_.round_of[index];
       kind.backers.push_back({order_.index_of[backer], offset, offer});
       backer_reach_ = std::max<uint32_t>(backer_reach_, std::abs(offset));
