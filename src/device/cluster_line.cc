@@ -1,6 +1,7 @@
 #include "base/pack.h"
 #include "client/consumer.h"
 #include "client/producer.h"
+#include "client/recutting_producer.h"
 #include "device/line.h"
 #include "device/note.h"
 #include "rounds/named_model.h"
@@ -9,6 +10,14 @@
 namespace seamgrid::device {
 namespace {
 
+/// Whether it is that model, or what an earlier release made of the same rounds.
+bool is_form_of(const Model& stored, const Model& model) {
+  for (const Model* each = &model; each != nullptr; each = each->former()) {
+    if (each->bytes() == stored.bytes()) return has_same_rounds(stored, model);
+  }
+  return false;
+}
+
 class ClusterLine final : public Line {
  public:
   ClusterLine(const Model& model, const DeviceOptions& options, std::function<void()> on_readable)
@@ -16,12 +25,13 @@ class ClusterLine final : public Line {
         producer_(options.cluster->open_producer_handle(
             options.stream, model, {.rule = options.rule, .low_latency = options.low_latency})),
         consumer_(options.cluster->open_consumer_handle(options.stream, {}, on_readable)) {
-    if (consumer_->model().bytes() != model.bytes())
+    if (!is_form_of(consumer_->model(), model))
       throw Error("{} has an earlier release's model, so it is no device's", producer_->title());
     producer_->watch([on_readable = std::move(on_readable)](Round) { on_readable(); });
     if (options.refuses_ahead) producer_->refuse_ahead();
   }
 
+  const Model* stored_model() const override { return &producer_->model(); }
   std::optional<Refusal> wait_for_room(Duration timeout) override {
     return producer_->wait_for_room(timeout);
   }

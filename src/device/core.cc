@@ -29,12 +29,12 @@ Record unpack_record(ByteView bytes) {
 
 Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
            std::unique_ptr<Interpreter> interpreter)
-    : model_(std::make_shared<const Model>(model)),
-      name_(options.stream.name),
+    : name_(options.stream.name),
       check_interrupt_(options.check_interrupt),
       event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       line_(
           (options.cluster ? open_cluster_line : open_local_line)(model, options, [this] { on_readable(); })),
+      model_(std::make_shared<const Model>(line_->saves() ? *line_->stored_model() : model)),
       converter_(std::move(converter)),
       interpreter_(std::move(interpreter)) {
   if (event_.get() < 0) throw Error("can't open a device: this process has too many files open");

@@ -88,13 +88,13 @@ class Core {
   std::optional<Update> next_update();
   void confirm();
 
-  const std::shared_ptr<const Model> model_;
   const std::string name_;
   const std::function<void()> check_interrupt_;
   ChangeSignal readable_;
   const Fd event_;
   std::atomic<bool> signals_event_ = false;  ///< Only if it was asked for, since that takes a system call.
   const std::unique_ptr<Line> line_;
+  const std::shared_ptr<const Model> model_;
   std::mutex preparing_;  ///< Held throughout `use_model`. Nobody blocks on it, so that Ctrl-C works.
 
   std::mutex writing_;  ///< Guards these five. Nobody waits for anything else while holding either lock.

@@ -32,6 +32,8 @@ class Line {
   // One that saves nothing needs none of the rest.
 
   virtual bool saves() const { return false; }
+  /// The stream's, which may be a `former` of the one that it was opened with.
+  virtual const Model* stored_model() const { return nullptr; }
   virtual Past past() { return {}; }
   virtual std::optional<Extent> last() { return {}; }
   virtual Position acknowledged_until() { return {}; }
