@@ -10,4 +10,4 @@
 
 **Test:** `test_a_program_follows_pauli_targets`, against Stim's own flips and PyMatching's errors, for X, Y and Z, with signs, repeats and results beside them.
 
-**Cost:** None.
+**Cost:** A cursor that c689fd7a saved in mid-shot for such a program lacks the flips that it ignored. The rest of that one shot is marked `failed`, and later ones are right (`test_a_programs_shot_whose_flips_were_ignored_fails`).

@@ -52,6 +52,7 @@ void Core::resume(const Past& past) {
   // Between shots, `recover` may have left a cursor without its state.
   if (read_until_.round_in_shot != 0 || !past.cursor.state.empty())
     saved_ = unpack_record<SavedState>(past.cursor.state);
+  saved_.failed |= saved_.format != interpreter_->format() && interpreter_->outdates_earlier_states();
   saved_.format = interpreter_->format();
   interpreter_->start_shot();
   if (read_until_.round_in_shot == 0) saved_.failed = false;

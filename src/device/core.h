@@ -20,6 +20,8 @@ class Interpreter {
   virtual Bytes state() const = 0;
   /// Of a cursor with that state.
   virtual uint32_t format() const { return kFormat; }
+  /// Whether a state of an earlier format lacks flips of its shot, which can then give no answers.
+  virtual bool outdates_earlier_states() const { return false; }
   /// Throws `Error` if the state is malformed.
   virtual void restore(ByteView state) = 0;
 };

@@ -22,7 +22,9 @@ Frames::Frames(const Cover& cover) : qubits_(cover.qubits) {
   for (const auto& block : cover.blocks) {
     std::set<uint32_t> own;
     for (const circuit::Instruction* instruction : block->unrolled.instructions()) {
-      if (instruction->gate->sort == Sort::kObservable) own.insert(instruction->arguments[0]);
+      if (instruction->gate->sort != Sort::kObservable) continue;
+      own.insert(instruction->arguments[0]);
+      has_pauli_targets_ |= !std::ranges::all_of(instruction->targets, &circuit::Target::is_classical);
     }
     check_bits(own.size());
     blocks_.push_back({.own = {own.begin(), own.end()}});

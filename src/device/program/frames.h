@@ -24,6 +24,7 @@ class Frames {
 
   /// The observables that a block includes, in the order of its first bits.
   std::span<const uint32_t> own_observables(BlockId block) const { return blocks_[block].own; }
+  bool has_pauli_targets() const { return has_pauli_targets_; }
   /// The bits of `next` that are flipped, if these bits of the block before it are.
   BlockBits carry(BlockId block, BlockId next, const BlockBits& flipped) const;
 
@@ -49,6 +50,7 @@ class Frames {
   static BlockBits express(Product product, BlockFrame& frame);
 
   uint32_t qubits_;
+  bool has_pauli_targets_ = false;
   std::vector<BlockFrame> blocks_;
 };
 
