@@ -170,6 +170,8 @@ class Device(DeviceStream):
         rounds_per_shot: int | None,
         soft_dem: str | None,
         /,
+        *,
+        keeps_windows: bool,
     ) -> None: ...
     def append(
         self,

@@ -1,5 +1,6 @@
 """Raw measurements in, and corrected observables out."""
 
+import warnings
 from typing import NamedTuple
 
 import numpy as np
@@ -78,12 +79,19 @@ class Device(DeviceStream):
         model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
+        if soft_readout and buffer:
+            warnings.warn(
+                f"results that stay leaked for about {buffer} rounds, the given buffer, may multiply the "
+                "logical errors. Give only the core to get windows that outlast leaks",
+                stacklevel=2,
+            )
         handle = _core.Device(
             exact_text(circuit),
             model._compiled,
             _to.options(rule),
             rounds_per_shot,
             str(dem) if soft_readout else None,
+            keeps_windows=buffer is not None,
         )
         self._adopt(handle, model.num_observables, blocks)
         self.model = model

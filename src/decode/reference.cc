@@ -11,6 +11,7 @@
 #include "decode/reference/matching.h"
 #include "decode/reference/version1.h"
 #include "model/hubs.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 namespace {
@@ -119,7 +120,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   reference::Reaches reaches;
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
-      return guided_weight(graph, link, pass.guides, results, shifts, model.version() == kRevisedVersion);
+      return guided_weight(graph, link, pass.guides, results, shifts, shifts_offers(model));
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);

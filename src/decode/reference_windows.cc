@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "decode/narrow_segments.h"
 #include "decode/reference.h"
 #include "decode/reference/junction.h"
 #include "decode/schedule.h"
@@ -91,6 +92,23 @@ struct Shot {
     for (const SlabEdge& edge : *edges) toggle(kept->front(), edge.edge);
     return kept;
   }
+
+  std::vector<Segment> parts_of(const Segment& wide) const {
+    return narrow_segments(
+        model, wide,
+        shifts.empty() ? shifts : shifts.subspan(wide.window.begin - first_round, wide.window.rounds()));
+  }
+
+  /// Appends the corrections of the segment that starts at `begin`, and makes `before` the last of them.
+  bool append_segment(Round begin, Set& before, RoundLists& corrections) const {
+    for (const Segment& part : parts_of(segment(begin))) {
+      const auto rounds = decode_segment(part, before);
+      if (!rounds) return false;
+      for (const Set& round : *rounds) add_round(corrections, round);
+      before = rounds->back();
+    }
+    return true;
+  }
 };
 
 /// Returns what `decode` makes of the shot, once any steering is taken out of its defects.
@@ -108,12 +126,12 @@ std::optional<RoundLists> steer(const Shot& given, const auto& decode) {
 std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
                                             Round first_round, RoundsView defects, const CheckIn& check_in) {
   const auto decode = [&](const Shot& shot) -> std::optional<RoundLists> {
-    const auto before =
-        begin == 0 ? std::nullopt : shot.decode_window(shot.segment(begin - model.windowing().core));
-    const auto rounds = shot.decode_segment(shot.segment(begin), before ? before->back() : Set{});
-    if (!rounds) return std::nullopt;
+    const auto kept =
+        begin == 0 ? std::nullopt
+                   : shot.decode_window(shot.parts_of(shot.segment(begin - model.windowing().core)).back());
+    Set before = kept ? kept->back() : Set{};
     RoundLists corrections;
-    for (const Set& round : *rounds) add_round(corrections, round);
+    if (!shot.append_segment(begin, before, corrections)) return std::nullopt;
     return corrections;
   };
   return steer({model, rule, shot_length, first_round, defects, check_in}, decode);
@@ -124,10 +142,7 @@ std::optional<RoundLists> reference_shot(const Model& model, Rule rule, Round sh
   const auto decode = [&](const Shot& shot) -> std::optional<RoundLists> {
     RoundLists corrections;
     for (Set before; corrections.rounds() < defects.rounds();) {
-      const auto rounds = shot.decode_segment(shot.segment(corrections.rounds()), before);
-      if (!rounds) return std::nullopt;
-      for (const Set& round : *rounds) add_round(corrections, round);
-      before = rounds->back();
+      if (!shot.append_segment(corrections.rounds(), before, corrections)) return std::nullopt;
     }
     return corrections;
   };

@@ -8,6 +8,7 @@
 #include "decode/ensemble.h"
 #include "decode/junction.h"
 #include "decode/kernel/state.h"
+#include "decode/narrow_segments.h"
 #include "decode/parity.h"
 #include "decode/ratios/clusters.h"
 #include "decode/reference.h"
@@ -204,7 +205,7 @@ struct SegmentSteps::State {
     if (model.model().steering() != Steering::kNone &&
         !std::ranges::all_of(steered.shifts, std::ranges::empty)) {
       shifter.start(kernel.state(), model.half_passes(rule), steered.shifts);
-      if (model.model().version() == kRevisedVersion) {
+      if (shifts_offers(model.model())) {
         kernel.before_each_half_pass([&](const HalfPass& pass) {
           shifter.take_offers(offers.find(model, first_window, steered.shifts, pass, kernel));
         });
@@ -266,11 +267,23 @@ bool SegmentSteps::decode_steered(const KernelModel& model, Rule rule, const Seg
     out.carried.emplace();
     return false;
   }
-  bool is_corrected = false;
-  decode_defects(model.along(window.begin, rounds.slots), rule,
-                 std::array{SegmentInput{input.segment, rounds.defects}}, out,
-                 [&](size_t, bool is_done) { is_corrected = is_done; });
-  return is_corrected;
+  const KernelModel routed = model.along(window.begin, rounds.slots);
+  const size_t earlier = out.rounds.rounds();
+  const bool opens_junction = input.segment.has_junction() && !out.carried;
+  for (const Segment& segment : narrow_segments(model.model(), input.segment, rounds.shifts)) {
+    const SegmentInput part{
+        segment,
+        RoundsView(rounds.defects).slice(segment.window.begin - window.begin, segment.window.rounds())};
+    bool is_corrected = false;
+    decode_defects(routed, rule, {&part, 1}, out, [&](size_t, bool is_done) { is_corrected = is_done; });
+    if (is_corrected) continue;
+    // The segment fails as a whole.
+    out.rounds.starts.resize(earlier + 1);
+    out.rounds.items.resize(out.rounds.starts.back());
+    if (opens_junction) out.open.reset();
+    return false;
+  }
+  return true;
 }
 
 void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,

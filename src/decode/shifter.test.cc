@@ -23,7 +23,7 @@ RoundLists with_shifts(const Model& model, RoundsView defects, int most, Random&
       if (random() % 3 == 0) rounds.items.push_back(shift_item(e, {draw(), draw()}));
     }
     const RoundKind& kind = model.kind(r, defects.rounds());
-    for (size_t backer = 0; model.version() == kRevisedVersion && backer < kind.backers.size(); backer++) {
+    for (size_t backer = 0; shifts_offers(model) && backer < kind.backers.size(); backer++) {
       if (random() % 3 == 0)
         rounds.items.push_back(offer_item(kind, backer, std::clamp(draw(), kLeastShift, kGreatestShift)));
     }
@@ -53,14 +53,14 @@ std::string dem_of(uint64_t seed) {
                          : random_graph_dem(seed);
 }
 
-void expect_references_edges(bool is_revised, std::string (*dem_for)(uint64_t)) {
+void expect_references_edges(std::optional<ShiftEffects> effects) {
   int changed = 0;
   for (uint64_t seed = 0; seed < 40; seed++) {
     Random random(seed);
-    const NoisyModel noisy = compile_noisy_model(dem_for(seed), "test");
+    const NoisyModel noisy = compile_noisy_model(dem_of(seed), "test");
     const Model hard = with_short_windows(noisy.model);
     const Model steered = hard.steered(Steering::kWeights);
-    const Model model = is_revised ? revised(steered) : steered;
+    const Model model = effects ? revised(steered, *effects) : steered;
     const Round length = model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;
     const RoundLists unmoved = with_shifts(model, defects, 0, random);
@@ -85,13 +85,38 @@ void expect_references_edges(bool is_revised, std::string (*dem_for)(uint64_t)) 
   EXPECT_GT(changed, 60);
 }
 
-TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) { expect_references_edges(false, dem_of); }
+TEST(Shifts, GiveTheReferencesEdgesAndChangeNoneIfTheyAreZero) { expect_references_edges(std::nullopt); }
 
-TEST(Shifts, OfOffersDoToo) {
-  expect_references_edges(true, [](uint64_t seed) {
-    Random random(seed);
-    return seed % 8 == 2 ? chains_dem({.heralds = 2, .backers = 3, .delay = 4}, random) : dem_of(seed);
-  });
+TEST(Shifts, OfOffersDoToo) { expect_references_edges(ShiftEffects{.on_offers = true}); }
+
+TEST(Shifts, InWidenedWindowsDoToo) { expect_references_edges(ShiftEffects{true, true}); }
+
+TEST(Shifts, WidenOnlyTheWindowsThatHaveSome) {
+  constexpr Round kLength = 1000;
+  Random random(1);
+  const NoisyModel noisy = compile_noisy_model(repetition_code_dem(5, kLength, 0.1), "test");
+  const Model hard = noisy.model.with_windowing({7, 1});
+  const Model model(revised(hard.steered(Steering::kWeights), {.on_windows = true}).bytes());
+  ASSERT_EQ(model.windowing(), (Windowing{112, 257}));
+  const RoundLists defects = sample_shot(noisy, kLength, random).defects;
+  RoundLists rounds;
+  rounds.add_rounds(RoundsView(with_shifts(model, defects, 20, random)).slice(0, 50));
+  rounds.add_rounds(RoundsView(defects).slice(50, kLength - 50));
+  const KernelModel tables(model);
+  for (const Round given : {kLength, Round{901}}) {
+    RoundLists edges;
+    ASSERT_TRUE(ShotDecoder(tables, kDefaultRule).decode(kLength, RoundsView(rounds).slice(0, given), edges));
+    EXPECT_TRUE(edges == reference_shot(model, kDefaultRule, kLength, RoundsView(rounds).slice(0, given)));
+    const RoundLists narrow =
+        reference_shot(hard, kDefaultRule, kLength, RoundsView(defects).slice(0, given)).value();
+    for (Round round = 337; round < given; round++)
+      ASSERT_TRUE(std::ranges::equal(edges[round], narrow[round])) << round;
+    for (const Round begin : {224, 336, 448}) {
+      RoundLists own;
+      own.add_rounds(RoundsView(edges).slice(begin, 112));
+      EXPECT_TRUE(own == reference_segment(model, kDefaultRule, kLength, begin, 0, rounds)) << begin;
+    }
+  }
 }
 
 TEST(Shifts, OfOffersNeedARevisedModelAndOneOfItsBackers) {
@@ -103,8 +128,8 @@ TEST(Shifts, OfOffersNeedARevisedModelAndOneOfItsBackers) {
     return SteeringCode(model).read(rounds, 0, model.source_length(), read);
   };
   EXPECT_FALSE(takes(steered, 0));
-  EXPECT_TRUE(takes(revised(steered), 0));
-  EXPECT_FALSE(takes(revised(steered), steered.kinds()[0].backers.size()));
+  EXPECT_TRUE(takes(revised(steered, {.on_offers = true}), 0));
+  EXPECT_FALSE(takes(revised(steered, {.on_offers = true}), steered.kinds()[0].backers.size()));
 }
 
 TEST(Shifts, OfAnEdgeThatTheRoundLacksFailTheShot) {

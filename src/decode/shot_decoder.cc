@@ -6,6 +6,7 @@
 #include "decode/flat_shots.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -114,7 +115,7 @@ struct ShotDecoder::State {
   }
 
   bool is_one_segment(Round shot_length) const {
-    return shot_length != kEndless && segment_at(model.windowing(), shot_length, 0).end == shot_length;
+    return shot_length != kEndless && segment_at(narrow_windowing(model), shot_length, 0).end == shot_length;
   }
 };
 

@@ -20,7 +20,7 @@ auto for_the_circuit(const auto& make) {
 
 std::unique_ptr<device::Core> make_core(std::string_view text, const Model& model,
                                         const DeviceOptions& options, Round length,
-                                        std::optional<std::string_view> soft_dem) {
+                                        std::optional<std::string_view> soft_dem, bool keeps_windows) {
   const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
@@ -39,16 +39,17 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
   const std::optional<std::string>& flaw = readout.flaw();
   if (flaw && (options.cluster == nullptr || !options.cluster->has_stream(options.stream)))
     throw Error("the circuit: {}", *flaw);
-  return open(readout.steer(model, options.rule.value_or(kDefaultRule)), readout.steps(),
+  return open(readout.steer(model, options.rule.value_or(kDefaultRule), keeps_windows), readout.steps(),
               std::make_unique<device::SoftTape>(readout));
 }
 
 }  // namespace
 
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
-               std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem)
-    : DeviceStream(
-          make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()), soft_dem)) {
+               std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem,
+               bool keeps_windows)
+    : DeviceStream(make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()),
+                             soft_dem, keeps_windows)) {
   if (soft_dem)
     core_->with_converter<CircuitConverter>([&](auto& converter) { converter.soft()->suit(this->model()); });
 }

@@ -22,9 +22,11 @@ class Device final : public DeviceStream {
   /// observables. Shots are as long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless.
   ///
   /// For soft readout (docs/soft-input.md), `soft_dem` is the text that `model` was compiled from. Each
-  /// piece's probabilities then replace the circuit's own readout noise.
+  /// piece's probabilities then replace the circuit's own readout noise. The windows are widened for leaks,
+  /// unless it `keeps_windows`.
   Device(std::string_view circuit, const Model& model, const DeviceOptions& options = {},
-         std::optional<Round> rounds_per_shot = {}, std::optional<std::string_view> soft_dem = {});
+         std::optional<Round> rounds_per_shot = {}, std::optional<std::string_view> soft_dem = {},
+         bool keeps_windows = false);
 
   /// Takes any number of measurements, which may run on into later shots. It takes none if it throws `Error`
   /// for them, or if the stream has no room within `timeout`. In process it never waits.

@@ -1,5 +1,6 @@
 #include "device/readout_shifter.h"
 
+#include "base/error.h"
 #include "decode/kernel_model.h"
 
 namespace seamgrid::device {
@@ -9,14 +10,15 @@ ReadoutShifter::ReadoutShifter(SoftReadout readout, const Model& model) : readou
   const kernel::Tables& tables = with_names.kernel_tables();
   const Round length = model.source_length();
   for (Round round = 0; round < length; round++) {
-    rounds_.push_back(
-        {tables.round(round, length).layers, readout_.steps().measurements_before(round + 1, length),
-         find_ends(tables, round, length, round != 0), find_ends(tables, round, length, false)});
+    rounds_.push_back({tables.round(round, length).layers,
+                       readout_.steps().measurements_before(round + 1, length),
+                       find_ends(tables, round, length)});
   }
 }
 
-const ReadoutShifter::Ends* ReadoutShifter::find_ends(const kernel::Tables& tables, Round round, Round length,
-                                                      bool has_round_before) {
+const ReadoutShifter::Ends* ReadoutShifter::find_ends(const kernel::Tables& tables, Round round,
+                                                      Round length) {
+  const bool has_round_before = round != 0;
   const Round first = round - (has_round_before ? 1 : 0);
   const auto rows_of = [&](Round r) { return 2 * tables.round(r, length).layers * tables.layer_size(); };
   const auto for_each_end = [&](const auto& add) {
@@ -41,22 +43,12 @@ const ReadoutShifter::Ends* ReadoutShifter::find_ends(const kernel::Tables& tabl
 void ReadoutShifter::start(kernel::State& state, const float* chances) {
   attach(state);
   layers_.resize(state.layers);
-  for (size_t w = 0; w < state.windows.size(); w++) {
-    const kernel::BatchWindow& window = state.windows[w];
-    const kernel::BatchRound& last =
-        state.rounds[(w + 1 < state.windows.size() ? state.windows[w + 1].first_round : state.round_count) -
-                     1];
-    const uint32_t first = state.rounds[window.first_round].first_layer;
-    const float* shot = chances;
-    Round round = window.begin;
-    for (uint32_t layer = first; layer < last.first_layer + last.tables->layers;) {
-      const ShotRound& its = rounds_[round++];
-      const Layer each{layer == first ? its.ends_if_first : its.ends, shot + its.measurements_end,
-                       layer * state.tables->layer_size()};
-      for (const uint32_t end = layer + its.layers; layer < end;) layers_[layer++] = each;
-      if (round != rounds_.size()) continue;
-      round = 0;
-      shot += its.measurements_end;
+  SG_CHECK(state.windows.size() == 1 && state.windows[0].begin == 0);
+  for (uint32_t layer = state.rounds[0].first_layer; layer < state.layers;
+       chances += rounds_.back().measurements_end) {
+    for (const ShotRound& round : rounds_) {
+      const Layer each{round.ends, chances + round.measurements_end, layer * state.tables->layer_size()};
+      for (const uint32_t end = layer + round.layers; layer < end;) layers_[layer++] = each;
     }
   }
 }

@@ -13,7 +13,7 @@ class ReadoutShifter final : public Shifter {
   /// For shots of the model's source length. It is steered, and the kernel's need not be.
   ReadoutShifter(SoftReadout readout, const Model& model);
 
-  /// After the batch's last window. The batch has whole shots in one window, or windows of one shot.
+  /// After the batch's last window. The batch has whole shots in one window.
   /// `chances` has a row for each, and must last until it has run.
   void start(kernel::State& state, const float* chances);
   /// Its look-ups will fetch these addresses into the cache, a few at a time. They need not be valid.
@@ -31,7 +31,6 @@ class ReadoutShifter final : public Shifter {
     uint32_t layers;
     uint64_t measurements_end;
     const Ends* ends;
-    const Ends* ends_if_first;  ///< Edges that enter a window take no shifts.
   };
   struct Layer {
     const Ends* ends;
@@ -40,7 +39,7 @@ class ReadoutShifter final : public Shifter {
   };
 
   void look_up(const kernel::State& state, std::span<const uint32_t> positions, RowShifts* shifts) override;
-  const Ends* find_ends(const kernel::Tables& tables, Round round, Round length, bool has_round_before);
+  const Ends* find_ends(const kernel::Tables& tables, Round round, Round length);
 
   SoftReadout readout_;
   std::map<std::array<const void*, 4>, Ends>

@@ -10,18 +10,27 @@
 #include "rounds/samples/bits.h"
 
 namespace seamgrid {
+namespace {
+
+/// Whether the shifts may act on more than start weights.
+bool needs_items(const device::SoftReadout& readout, const Model& hard) {
+  return readout.shifts_offers() ||
+         segment_at(hard.windowing(), hard.source_length(), 0).end != hard.source_length();
+}
+
+}  // namespace
 
 SoftDecoder::SoftDecoder(const circuit::Circuit& circuit, std::string_view dem, const Model& hard, Rule rule)
     : SoftDecoder(device::SoftReadout(circuit, dem, hard, hard.source_length()), hard, rule) {}
 
 SoftDecoder::SoftDecoder(device::SoftReadout readout, const Model& hard, Rule rule)
-    : tables_(readout.shifts_offers() ? readout.steer(hard, rule) : hard),
+    : tables_(needs_items(readout, hard) ? readout.steer(hard, rule) : hard),
       decoder_(tables_, rule),
       length_(hard.source_length()),
       detectors_(whole_shot_detectors(hard)),
       measurements_(readout.steps().measurements(length_)) {
   if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
-  if (readout.shifts_offers()) {
+  if (needs_items(readout, hard)) {
     tape_ = std::make_unique<device::SoftTape>(std::move(readout));
     return;
   }
@@ -30,7 +39,6 @@ SoftDecoder::SoftDecoder(device::SoftReadout readout, const Model& hard, Rule ru
   // So many should stay in the cache.
   constexpr size_t kBatchMeasurements = 1 << 16;
   batch_size_ = std::clamp<size_t>(kBatchMeasurements / measurements_, 1, decoder_.shots_together(length_));
-  if (segment_at(hard.windowing(), length_, 0).end != length_) batch_size_ = 1;
   decoder_.kernel().before_each_run(
       [this](kernel::State& state) { shifter_->start(state, &chances_[first_decoded_ * measurements_]); });
 }

@@ -52,7 +52,7 @@ class SoftDecoder {
   const Round length_;
   const uint64_t detectors_;
   const uint64_t measurements_;
-  // One of these two is null. Only the second, which makes a device's items, can shift offers.
+  // One of these two is null. The first is quicker, and the second makes a device's items.
   std::unique_ptr<device::ReadoutShifter> shifter_;
   std::unique_ptr<device::SoftTape> tape_;
   size_t batch_size_ = 1;

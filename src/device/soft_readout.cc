@@ -47,11 +47,12 @@ void copy_checked(std::span<const Number> given, float* out) {
 
 }  // namespace
 
-Model SoftReadout::steer(const Model& model, Rule rule) const {
+Model SoftReadout::steer(const Model& model, Rule rule, bool keeps_windows) const {
   if (!has_rule(kSteeredVersion, rule))
     throw Error(R"(the rule "{}" takes no soft readout; use "accurate")", rule_name(rule));
   const Model steered = model.steered(Steering::kWeights);
-  return shifts_offers_ ? revised(steered) : steered;
+  const ShiftEffects effects{shifts_offers_, !keeps_windows && model.windowing().core != 0};
+  return effects.on_offers || effects.on_windows ? revised(steered, effects) : steered;
 }
 
 void copy_flip_chances(std::span<const float> given, float* out) {

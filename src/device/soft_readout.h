@@ -60,7 +60,7 @@ class SoftReadout {
   /// Whether a wrong result backs edges as one of several pieces, or as a herald. That takes kRevisedVersion.
   bool shifts_offers() const { return shifts_offers_; }
   /// The same graph, for rounds that hold the plans' items. Throws `Error` if the rule can't decode that.
-  Model steer(const Model& model, Rule rule) const;
+  Model steer(const Model& model, Rule rule, bool keeps_windows = false) const;
   const ShotSteps& steps() const { return steps_; }
   /// The most measurements of earlier steps that a round reads.
   uint32_t lookback() const { return lookback_; }

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/scratch.h"
+#include "model/revised.h"
 #include "rounds/steering.h"
 
 namespace seamgrid::device {
@@ -12,7 +13,7 @@ SoftTape::SoftTape(SoftReadout readout)
     : readout_(std::move(readout)), chances_(readout_.lookback()), cursor_(chances_.size()) {}
 
 void SoftTape::suit(const Model& model) {
-  if (readout_.shifts_offers() && model.version() != kRevisedVersion) without_offers_ = model;
+  if (readout_.shifts_offers() && !shifts_offers(model)) without_offers_ = model;
 }
 
 void SoftTape::put(uint64_t held, size_t measurements, std::span<const float> chances) {

@@ -1,20 +1,67 @@
 #include "model/revised.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "model/hubs.h"
+#include "model/limits.h"
 #include "model/stored_form.h"
+#include "model/validate/checks.h"
 
 namespace seamgrid {
+namespace {
 
-Model revised(const Model& model) {
-  Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
+ModelHeader header_of(const Model& model) {
   ModelHeader header;
-  std::memcpy(&header, bytes.data(), sizeof header);
+  std::memcpy(&header, model.bytes().view().data(), sizeof header);
+  return header;
+}
+
+RevisedTraits traits_of(const Model& model) {
+  return model.version() == kRevisedVersion ? header_of(model).revised : RevisedTraits{};
+}
+
+void widen(ModelHeader& header) {
+  // The buffers then add half to the work of the usual cores, and a core that was chosen short stays so.
+  constexpr uint32_t kWantedCore = 4 * kLongestLeak;
+  constexpr uint32_t kMostCores = 16;
+  const auto [core, buffer] = header.windowing;
+  if (core == 0) return;
+  const uint32_t cores = std::clamp(kWantedCore / core, 1U, kMostCores);
+  const Windowing wide{cores * core, buffer + kLongestLeak};
+  if (wide.core + 2 * wide.buffer > kMaxWindowRounds) return;
+  header.windowing = wide;
+  header.revised.narrow_cores = cores;
+}
+
+}  // namespace
+
+Model revised(const Model& model, ShiftEffects effects) {
+  ModelHeader header = header_of(model);
   header.version = kRevisedVersion;
-  header.is_matched = half_passes_match(model) ? 1 : 0;
+  header.revised = {.is_matched = half_passes_match(model), .shifts_offers = effects.on_offers};
+  if (effects.on_windows) widen(header);
+  Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
   std::memcpy(bytes.data(), &header, sizeof header);
   return Model::trusted(Blob(std::move(bytes))).with_former(model);
+}
+
+bool shifts_offers(const Model& model) { return traits_of(model).shifts_offers != 0; }
+
+Windowing narrow_windowing(const Model& model) {
+  const uint32_t cores = traits_of(model).narrow_cores;
+  const Windowing& own = model.windowing();
+  return cores == 0 ? own : Windowing{own.core / cores, own.buffer - kLongestLeak};
+}
+
+void check_revised(const Model& model) {
+  const auto [is_matched, on_offers, cores] = traits_of(model);
+  const auto [core, buffer] = model.windowing();
+  validation::require(model.steering() == Steering::kWeights ||
+                          (model.steering() == Steering::kNone && on_offers == 0 && cores == 0),
+                      "its rounds can't be steered so");
+  validation::require(cores == 0 || (core % cores == 0 && core / cores >= 2 && buffer > kLongestLeak),
+                      "its windows weren't widened");
 }
 
 }  // namespace seamgrid

@@ -1,16 +1,32 @@
 #pragma once
 
 // Under kRevisedVersion, the trials of `ensemble` take the offers of far backers (docs/rule-ensemble.md), and
-// offers follow a round's shifts (docs/rule.md). Only a model that needs one of those gets it, so all others
-// keep their ids (journal/revised-models.md).
+// shifts may act on offers and windows (docs/rule.md). Only a model that needs one of those gets that
+// version, so all others keep their ids (journal/revised-models.md).
 
 #include "model/model.h"
 
 namespace seamgrid {
 
+/// A leaked qubit is a free string of edges in time, which the mean noise doesn't show. So *widened* windows
+/// have this many more rounds in their buffers.
+constexpr uint32_t kLongestLeak = 256;
+
+/// What the shifts of a steered model act on, besides start weights.
+struct ShiftEffects {
+  bool on_offers = false;
+  bool on_windows = false;  ///< They are widened, if there are any and the limit leaves room.
+};
+
 /// The same graph under kRevisedVersion, with `model` as its `former`. That must suit the kernel, and its
 /// rounds must not name their slots.
-Model revised(const Model& model);
+Model revised(const Model& model, ShiftEffects effects = {});
+
+bool shifts_offers(const Model& model);
+/// The windows for rounds without shifts. Unless the model's were widened, they are just those.
+Windowing narrow_windowing(const Model& model);
+/// Throws `Error` unless the model's header is one that `revised` can give.
+void check_revised(const Model& model);
 
 /// The trials of `ensemble` hold backers up to this many rounds from their region, under every version.
 constexpr uint32_t kNearBackers = 2;

@@ -110,8 +110,8 @@ Model Model::trusted(Blob bytes) {
   model.bytes_ = std::move(bytes);
   model.version_ = header.version;
   if (header.version >= kSteeredVersion) model.steering_ = header.steering;
-  model.is_matched_ =
-      header.version == kMatchedVersion || (header.version == kRevisedVersion && header.is_matched != 0);
+  model.is_matched_ = header.version == kMatchedVersion ||
+                      (header.version == kRevisedVersion && header.revised.is_matched != 0);
   model.folding_ = header.folding;
   model.windowing_ = header.windowing;
   model.source_length_ = header.source_length;
@@ -152,6 +152,7 @@ Model Model::trusted(Blob bytes) {
 Model Model::with_windowing(Windowing windowing) const {
   ModelHeader header = read_header(bytes_.view());
   header.windowing = windowing;
+  header.revised.narrow_cores = 0;
   return with_header(bytes_.view(), header);
 }
 
@@ -160,7 +161,7 @@ Model Model::steered(Steering steering) const {
     throw Error("only a model that was compiled from an error model can take other weights in each round");
   ModelHeader header = read_header(bytes_.view());
   header.version = kSteeredVersion;
-  header.is_matched = 0;
+  header.revised = {};
   header.steering = steering;
   return with_header(bytes_.view(), header);
 }

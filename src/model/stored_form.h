@@ -19,6 +19,13 @@ namespace seamgrid {
 
 constexpr std::array<char, 8> kModelMagic{'S', 'G', 'M', 'O', 'D', 'E', 'L', '\0'};
 
+/// See model/revised.h.
+struct RevisedTraits {
+  uint8_t is_matched = 0;
+  uint8_t shifts_offers = 0;
+  uint8_t narrow_cores = 0;  ///< In a core, if the windows are widened.
+};
+
 struct ModelHeader {
   std::array<char, 8> magic = kModelMagic;
   uint32_t version = kModelVersion;
@@ -29,8 +36,8 @@ struct ModelHeader {
   uint32_t observable_set_count = 1;
   uint32_t constant_observables = 0;
   uint32_t kind_count = 0;
-  uint16_t has_one_length = 0;          ///< 1 if only `source_length` is allowed, though rounds repeat.
-  uint16_t is_matched = 0;              ///< Read only under kRevisedVersion.
+  uint8_t has_one_length = 0;           ///< 1 if only `source_length` is allowed, though rounds repeat.
+  RevisedTraits revised;                ///< Read only under kRevisedVersion.
   Steering steering = Steering::kNone;  ///< Read only from kSteeredVersion on.
 };
 

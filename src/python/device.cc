@@ -108,8 +108,9 @@ void bind_device(nb::module_& module) {
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
       .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>,
-                    std::optional<std::string_view>>(),
-           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg().none(), WithoutGil())
+                    std::optional<std::string_view>, bool>(),
+           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg("keeps_windows"),
+           WithoutGil())
       .def(
           "append",
           [](Device& self, const BitArray& bits, const std::optional<BitArray>& sweep_bits,

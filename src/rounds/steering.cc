@@ -1,6 +1,7 @@
 #include "rounds/steering.h"
 
 #include "model/limits.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -50,10 +51,13 @@ bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, Steer
     }
     const uint32_t slot = out.slots.empty() ? model_.slot(in_shot, shot_length) : out.slots.back();
     const RoundKind& kind = model_.kinds()[model_.slot_kinds()[slot]];
-    const uint64_t end =
-        offer_item(kind, model_.version() == kRevisedVersion ? kind.backers.size() : 0, kLeastShift);
+    const uint64_t end = offer_item(kind, shifts_offers(model_) ? kind.backers.size() : 0, kLeastShift);
     if (!items.empty() && (items.front() < kFirstShiftItem || items.back() >= end)) return false;
-    out.shifts.push_back(items);
+    const auto is_zero = [&](uint32_t item) {
+      return shift_of(item, false) == 0 &&
+             (shifted_edge(item) >= kind.edges.size() || shift_of(item, true) == 0);
+    };
+    out.shifts.push_back(std::ranges::all_of(items, is_zero) ? items.first(0) : items);
     if (++in_shot == shot_length) in_shot = 0;
   }
   return true;

@@ -7,7 +7,7 @@
 //   its defects, below W;
 //   W + its slot, if the model has Steering::kWeightsAndSlot;
 //   a `shift_item` for each of its edges that is to weigh otherwise (docs/rule.md);
-//   under kRevisedVersion, an `offer_item` for each backer of its edges that is to offer otherwise.
+//   if the model `shifts_offers`, an `offer_item` for each backer of its edges that is to offer otherwise.
 
 #include <algorithm>
 
@@ -67,8 +67,9 @@ using Shifts = std::span<const std::span<const uint32_t>>;
 /// Some consecutive rounds, taken apart.
 struct SteeredRounds {
   RoundLists defects;
-  std::vector<uint32_t> slots;                    ///< By round, if they name any. For `Model::along`.
-  std::vector<std::span<const uint32_t>> shifts;  ///< By round. They view the rounds that were read.
+  std::vector<uint32_t> slots;  ///< By round, if they name any. For `Model::along`.
+  /// By round. They view the rounds that were read, or are empty if all of a round's are 0.
+  std::vector<std::span<const uint32_t>> shifts;
 };
 
 class SteeringCode {

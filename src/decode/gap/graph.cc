@@ -303,6 +303,8 @@ class Builder {
 void check_has_gaps(const Model& model, Round shot_length) {
   if (shot_length == kEndless) throw Error("an endless shot has no gap: give the shots a length");
   if (model.version() == 1) throw Error("a model of version 1 has no gaps: compile it again");
+  if (model.version() == kRevisedVersion && model.steering() != Steering::kNone)
+    throw Error("a model for soft input has no gaps");
   if (shot_length > kMaxGapDetectors || model.first_detector(shot_length, shot_length) > kMaxGapDetectors) {
     throw Error("gaps need shots of at most {} detectors and rounds, but these have {} in {} rounds",
                 kMaxGapDetectors, model.first_detector(shot_length, shot_length), shot_length);

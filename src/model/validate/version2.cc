@@ -123,8 +123,6 @@ void check_version_2(const Model& model) {
               (model.steering() == Steering::kWeightsAndSlot && model.folding().period != 0 &&
                model.folding().tail == 0 && model.windowing().core != 0),
           "its rounds can't be steered so");
-  require(model.version() != kRevisedVersion || model.steering() <= Steering::kWeights,
-          "its rounds can't be steered so");
   std::vector<BackerNeeds> needs;
   PartSet present = 0;
   for (const RoundKind& kind : model.kinds()) {
