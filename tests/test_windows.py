@@ -133,3 +133,17 @@ def test_windows_for_a_model_that_is_decoded_whole_are_warned_of() -> None:
     assert model.core == 0
     with pytest.warns(UserWarning, match="none is known to be enough"):
         model.with_window(core=5, buffer=5)
+
+
+def test_a_model_without_observables_gets_windows_for_its_noise() -> None:
+    """Its edges still make up logical errors, which only the user can count."""
+    noise = {"before_round_data_depolarization": 0.015, "before_measure_flip_probability": 0.15}
+    circuit = stim.Circuit.generated("repetition_code:memory", distance=9, rounds=300, **noise)
+    told = Model.from_stim_circuit(circuit).with_window(core=0)
+    untold = stim.DetectorErrorModel(str(circuit.detector_error_model()).replace(" L0", ""))
+    events, flips = circuit.compile_detector_sampler(seed=1).sample(4000, separate_observables=True)
+    decoder = Decoder(untold)
+    own = [told.edge_observables(decoder.decode_to_edges_array(shot)).sum() % 2 for shot in events]
+    whole = (Decoder(told).decode_batch(events) != flips).sum()
+    assert whole > 40
+    assert (own != flips[:, 0]).sum() <= 1.05 * whole + 3

@@ -96,7 +96,12 @@ uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets, Edition
   return constant;
 }
 
-NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
+/// A model of version 2, and the windows that it should get.
+struct Draft : NoisyModel {
+  Windowing windowing;
+};
+
+Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
   if (sample.shot_length > kMaxShotLength)
     throw Error("the model has more than {} rounds, the limit", kMaxShotLength);
 
@@ -123,9 +128,10 @@ NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
   }
   const uint32_t most_observables = edition != Edition::kFormer ? kMaxObservables : kFormerObservables;
   const Model whole_shots = Model::trusted(store_model(parts));
-  return {whole_shots.with_windowing(
-              default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables)),
-          std::move(noise)};
+  const Model model = whole_shots.with_windowing(
+      default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables));
+  return {{model, std::move(noise)},
+          windowing_for_unknown_observables(model, sample.dem.mechanisms, sample.layers)};
 }
 
 /// Nothing past a limit.
@@ -161,7 +167,7 @@ bool has_toss_up(const FlatDem& flat) {
   });
 }
 
-NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Edition::kCurrent) {
+Draft compile(std::string_view text, Wanted wanted, Edition edition = Edition::kCurrent) {
   Dem dem = parse_dem(text);
   std::optional<Sample> sample = first_sample(dem, wanted, edition);
   std::optional<Sample> unrolled = unrolled_sample(dem, wanted, *sample);
@@ -172,7 +178,7 @@ NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Editi
   const std::optional<double> check_spacing =
       wanted == Wanted::kGraph ? std::nullopt : find_check_spacing(sample->dem, sample->layers);
   const bool passes_over_heralds = sample->layers.passes_over_heralds;
-  NoisyModel compiled = model_of(*std::move(sample), dem, wanted, edition);
+  Draft compiled = model_of(*std::move(sample), dem, wanted, edition);
   compiled.check_spacing = check_spacing;
   if (!may_differ && !passes_over_heralds) return compiled;
   try {
@@ -191,9 +197,14 @@ NoisyModel compile(std::string_view text, Wanted wanted, Edition edition = Editi
 
 NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {
   try {
-    NoisyModel compiled = compile(text, wanted);
-    compiled.model = revised_if_backers_are_far(matched_if_mostly_hubs(compiled.model));
-    if (compiled.model.version() != kModelVersion) compiled.former_noise = compiled.noise;
+    Draft draft = compile(text, wanted);
+    const Windowing windowing = draft.windowing;
+    NoisyModel compiled = std::move(draft);
+    const bool changes_windows = windowing != compiled.model.windowing();
+    Model model = matched_if_mostly_hubs(compiled.model);
+    if (changes_windows) model = model.with_windowing(windowing).with_former(model);
+    compiled.model = revised_if_backers_are_far(model);
+    if (changes_windows || compiled.model.version() != kModelVersion) compiled.former_noise = compiled.noise;
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

@@ -86,6 +86,9 @@ Windowing windows_sharing(double overlap, const Folding& folding, uint32_t round
   return {.core = static_cast<uint32_t>(core), .buffer = static_cast<uint32_t>(buffer)};
 }
 
+/// An edge is only guided well if its backers are, and numbering can put those many rounds away.
+double rounds_for_backers(const Model& model) { return 2.0 * (std::max(model.backer_reach(), 1U) - 1); }
+
 /// Junctions that come n times as often must each be n times less likely to be wrong.
 uint32_t buffer_following(uint32_t core, const Windowing& safe) {
   if (core == 0) return 0;
@@ -117,7 +120,6 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
   if (depth == 0 || depth == RoundGraph::kUnreached) return {};
   const std::vector<uint32_t> observables = flipped_observables(model, errors, most_observables);
   if (observables.empty()) {
-    // There is no logical error to keep rare, so the windows only follow the graph's width.
     const Windowing windowing{.core = 4 * (2 * depth + 1), .buffer = depth + 1};
     return is_within_limit(windowing) ? windowing : Windowing{};
   }
@@ -136,9 +138,22 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
     if (!needed) return {};
     overlap = std::max(overlap, *needed);
   }
-  // An edge is only guided well if its backers are, and numbering can put those many rounds away.
-  overlap += 2.0 * (std::max(model.backer_reach(), 1U) - 1);
-  return windows_sharing(overlap, folding, period.detectors() / folding.period);
+  return windows_sharing(overlap + rounds_for_backers(model), folding, period.detectors() / folding.period);
+}
+
+Windowing windowing_for_unknown_observables(const Model& model, const Mechanisms& errors,
+                                            const Layers& layers) {
+  const Windowing& own = model.windowing();
+  const Folding& folding = model.folding();
+  if (own.core == 0 || !flipped_observables(model, errors, 1).empty()) return own;
+  if (folding.period == 0) return model.source_length() <= own.core + own.buffer ? own : Windowing{};
+  const PeriodErrors period(errors, layers, folding);
+  if (period.links() == 0) return own;
+  const Fading fading = find_fading(period.seen_by([](uint32_t) { return true; }));
+  const Windowing needed =
+      windows_sharing(fading.logical_cost / fading.in_a_round + rounds_for_backers(model), folding,
+                      period.detectors() / folding.period);
+  return needed.core != 0 && own.buffer >= buffer_following(own.core, needed) ? own : needed;
 }
 
 Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
@@ -161,8 +176,10 @@ Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   try {
     for (const Model* each = &former; each != nullptr; each = each->former())
       all.push_back(with(*each, windows_of(*each)));
-    if (const uint32_t core = windows_of(former).core; model.former() != nullptr && !choice.buffer)
-      all.push_back(with(former, {core, safe_buffer(core, former)}));
+    for (const Model* each = model.former(); each != nullptr && !choice.buffer; each = each->former()) {
+      const uint32_t core = windows_of(*each).core;
+      all.push_back(with(*each, {core, safe_buffer(core, *each)}));
+    }
   } catch (const Error&) {
     return changed;  // No stream was stored with windows that were refused.
   }

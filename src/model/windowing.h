@@ -13,6 +13,12 @@ namespace seamgrid {
 Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers,
                             uint32_t most_observables);
 
+/// If no error flips an observable, those follow only the graph's width. But its edges may still stand for
+/// observables that only the user knows. This gives such a model's windows, or longer ones if the noise needs
+/// them. Any other model keeps its own.
+Windowing windowing_for_unknown_observables(const Model& model, const Mechanisms& errors,
+                                            const Layers& layers);
+
 /// What a user says of the windows.
 struct WindowChoice {
   std::optional<uint32_t> core;
