@@ -204,7 +204,7 @@ struct SegmentSteps::State {
     }
     if (model.model().steering() != Steering::kNone &&
         !std::ranges::all_of(steered.shifts, std::ranges::empty)) {
-      shifter.start(kernel.state(), model.half_passes(rule), steered.shifts);
+      shifter.start(kernel.state(), model.half_passes(rule), steered.edge_shifts);
       if (shifts_offers(model.model())) {
         kernel.before_each_half_pass([&](const HalfPass& pass) {
           shifter.take_offers(offers.find(model, first_window, steered.shifts, pass, kernel));

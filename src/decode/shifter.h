@@ -39,7 +39,8 @@ class Shifter : private kernel::Steps {
 /// For shifts that come as items.
 class ItemShifter final : public Shifter {
  public:
-  /// After the batch's last window. `shifts` has its rounds, and must last until it has run these `passes`.
+  /// After the batch's last window. `shifts` has its rounds without offer items, and must last until it has
+  /// run these `passes`.
   void start(kernel::State& state, std::span<const HalfPass> passes, Shifts shifts);
 
  private:

@@ -126,6 +126,10 @@ class SoftReadout::Planner {
 
   Part part_of(SlabEdge edge) const { return model_.kind(edge.round, length_).edges[edge.edge].part; }
 
+  bool has_rival(SlabEdge edge) const {
+    return std::ranges::binary_search(model_.kind(edge.round, length_).rivals, edge.edge, {}, &Rival::edge);
+  }
+
   /// Of one of an error's edges.
   PartSet backing_parts(SlabEdge edge, std::span<const SlabEdge> all) const {
     if (part_of(edge) == Part::kHeralds) return 0;
@@ -164,6 +168,10 @@ class SoftReadout::Planner {
           measurement,
           "the error model has no edges with just its detectors and observables. It needs the circuit's "
           "readout errors, at 1e-9 or more, and a distance of 3 or more");
+    } else if (result.chance != 0 &&
+               std::ranges::any_of(edges, [&](SlabEdge edge) { return has_rival(edge); })) {
+      note_flaw(measurement,
+                "other errors flip its detectors but other observables. It needs a distance of 3 or more");
     } else if (result.chance != 0 || edges.size() == 1) {
       return edges;
     }

@@ -33,6 +33,7 @@ bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, Steer
   out.defects.clear();
   out.slots.clear();
   out.shifts.clear();
+  out.edge_shifts.clear();
   Round in_shot = first;
   for (size_t r = 0; r < rounds.rounds(); r++) {
     std::span<const uint32_t> items = rounds[r];
@@ -57,7 +58,10 @@ bool SteeringCode::read(RoundsView rounds, Round first, Round shot_length, Steer
       return shift_of(item, false) == 0 &&
              (shifted_edge(item) >= kind.edges.size() || shift_of(item, true) == 0);
     };
-    out.shifts.push_back(std::ranges::all_of(items, is_zero) ? items.first(0) : items);
+    if (std::ranges::all_of(items, is_zero)) items = {};
+    out.shifts.push_back(items);
+    out.edge_shifts.emplace_back(items.begin(),
+                                 std::ranges::lower_bound(items, kind.edges.size(), {}, shifted_edge));
     if (++in_shot == shot_length) in_shot = 0;
   }
   return true;

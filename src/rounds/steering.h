@@ -70,6 +70,7 @@ struct SteeredRounds {
   std::vector<uint32_t> slots;  ///< By round, if they name any. For `Model::along`.
   /// By round. They view the rounds that were read, or are empty if all of a round's are 0.
   std::vector<std::span<const uint32_t>> shifts;
+  std::vector<std::span<const uint32_t>> edge_shifts;  ///< The same without the offer items.
 };
 
 class SteeringCode {
