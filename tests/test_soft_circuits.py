@@ -130,7 +130,7 @@ def test_what_cant_be_soft_is_refused(
 
 
 def twin_codes(bits: int, rounds: int) -> stim.Circuit:
-    """Two repetition codes. The second's checks are read together with the first's, whose results are in both."""
+    """Two repetition codes. The second's checks are read with the first's, whose results are in both."""
     count, qubits = 2 * (bits - 1), " ".join(map(str, range(2 * bits)))
     products = " ".join(f"Z{k}*Z{k + 1} Z{k}*Z{k + 1}*Z{bits + k}*Z{bits + k + 1}" for k in range(bits - 1))
     checks = ""
