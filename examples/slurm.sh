@@ -28,7 +28,7 @@ write_cluster_file() {
 }
 
 start_over() {
-  echo "$1, so the workload must start again" >&2
+  echo "$1, so the workload must start again" >&2 || true
   [ "$restarts" -ge 3 ] || scontrol requeue "$SLURM_JOB_ID"
 }
 
@@ -39,19 +39,37 @@ show_life() {
   done
 }
 
-# Results are fetched every ten minutes, since the cluster ends with the allocation. Returns the job's status.
+# Results are fetched every ten minutes, since the cluster ends with the allocation. While the cluster lives, this
+# returns only once the job has ended and its results are on a disk. Nothing here relies on room for the log.
 follow_job() {
-  local job status failures=0
+  local job shown state has_ended patience=600 silences=0 refusals=0
   job=$(<"$shared/job")
   while true; do
-    timeout 600 seamgrid job wait "$job" && status=0 || status=$?
-    if seamgrid job fetch "$job" --out "$out"; then
-      [ $status = 124 ] || return $status
-      failures=0
-    elif ((++failures == 3)); then
-      seamgrid job list || start_over "the cluster has lost its quorum"
+    timeout $patience seamgrid job wait "$job" || true
+    if shown=$(seamgrid job show "$job" --json); then
+      silences=0 patience=600 has_ended=true
+      [[ $shown =~ \"state\":\ ?\"([a-z]+) ]]
+      state=${BASH_REMATCH[1]}
+      case $state in queued | running) has_ended=false ;; esac
+      if seamgrid job fetch "$job" --out "$out" >/dev/null; then
+        touch "$shared/disposable" || true
+        if $has_ended; then [ "$state" = done ] && return 0 || return 1; fi
+      elif seamgrid job fetch "$job" --out "$shared/spare" >/dev/null; then
+        touch "$shared/disposable" || true
+        echo "the results are in $shared/spare, since $out doesn't take them" >&2 || true
+        if $has_ended && ((++refusals == 6)); then return 1; fi
+        patience=60
+      else
+        rm -f "$shared/disposable" || true
+        patience=60
+      fi
+    elif ((++silences == 3)); then
+      start_over "the cluster has lost its quorum"
       return 1
+    else
+      patience=600
     fi
+    sleep 10
   done
 }
 
@@ -67,7 +85,10 @@ take_over() {
 serve() {
   local data="" node="" served="" beat="" silence=0
   # By its job's name, since a node that has ended leaves its process id to others.
-  stop_node() { [ -z "$node" ] || { kill %seamgrid 2>/dev/null; wait "$node"; rm -rf "$data"; }; }
+  stop_node() { [ -z "$node" ] || { kill %seamgrid 2>/dev/null; wait "$node"; remove_data; }; }
+  remove_data() {
+    if [ -e "$shared/disposable" ]; then rm -rf "$data"; else echo "the last fetch failed, so $data is kept"; fi
+  }
   trap 'stop_node; exit' TERM
   while true; do
     if file=$(cat "$SEAMGRID_CLUSTER") && [ "$file" != "$served" ]; then
@@ -83,7 +104,14 @@ serve() {
 }
 
 if [ "$restarts" != 0 ] && [ -d "$shared" ]; then
-  if [ -s "$shared/job" ] && grep -qsFf "$shared/job" "$out/run.json"; then mv "$out" "$shared/results"; fi
+  if [ -s "$shared/job" ] && grep -qsFf "$shared/job" "$out/run.json"; then
+    mkdir -p "$shared/results/analysis"
+    # Only what a fetch wrote, since the user's own files may lie there. run.json marks it, and so goes last.
+    for file in "$out"/{stats.csv,.stats.csv-rewrite,tallies.json,report{,-[0-9]}.json,{error_rates,timeline}.png} \
+      "$out"/{failed_shots,analysis/{analysis.json,against_{noise,distance,discards}.{png,pdf}},run.json}; do
+      [ ! -e "$file" ] || mv "$file" "$shared/results/${file#"$out"/}"
+    done
+  fi
   mv "$shared" "$shared.$restarts"
 fi
 mkdir -m 700 "$shared"
@@ -91,7 +119,8 @@ ids=("${!hosts[@]}")
 write_cluster_file "${ids[@]}"
 seamgrid credentials --cluster "$SEAMGRID_CLUSTER"
 
-touch "$shared/alive"
+# `disposable` is away while the nodes have results that couldn't be fetched. Even a full disk lets it go.
+touch "$shared/alive" "$shared/disposable"
 show_life &
 life=$!
 srun --ntasks=${#hosts[@]} --ntasks-per-node=1 --cpu-bind=none --kill-on-bad-exit=0 --wait=0 --no-kill \

@@ -64,7 +64,7 @@ class Allocation:
         (self.directory / "bin" / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
         (self.directory / "bin" / name).chmod(0o755)
 
-    def start(self, machines: int = 3, **variables: str) -> subprocess.Popen[bytes]:
+    def start(self, machines: int = 3, out: str = "results", **variables: str) -> subprocess.Popen[bytes]:
         path = [str(self.directory / "bin"), str(Path(sys.executable).parent), os.environ["PATH"]]
         environment = os.environ | variables
         environment["PATH"] = os.pathsep.join(path)
@@ -73,7 +73,7 @@ class Allocation:
         environment["SLURM_JOB_NODELIST"] = ",".join(free_address().split(":")[0] for _ in range(machines))
         environment["TMPDIR"] = str(self.directory / "scratch")
         two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
-        words = ["taskset", "-c", two_cores, "examples/slurm.sh", "workload.toml", "results"]
+        words = ["taskset", "-c", two_cores, "examples/slurm.sh", "workload.toml", out]
         return subprocess.Popen(words, cwd=self.directory, env=environment, process_group=self._leader.pid)
 
     def machine(self, number: int) -> set[int]:
@@ -163,3 +163,49 @@ def test_slurm_outlives_the_first_machine(allocation: Allocation, has_submitted:
     wait_until((allocation.directory / "cancelled").exists, 600)
     assert (allocation.directory / "requeued").exists() != has_submitted
     assert not has_submitted or allocation.shots() == [100, 3000]
+
+
+def refuse_fetches(allocation: Allocation, condition: str) -> None:
+    """`$5` is a fetch's directory. Each refusal adds a line to the file `refused`."""
+    Sweep(allocation.directory, {**SMALL, "max_shots": 3000})
+    allocation.stand_in("sleep", 'exec /bin/sleep "${1/#10/0.1}"')
+    allocation.stand_in(
+        "seamgrid",
+        f"""touch refused
+            if [ "$2" = fetch ] && {condition}; then echo >>refused; exit 1; fi
+            [ "$2" != fetch ] || set -- "$@" --plots=false
+            [ "$2" != wait ] || exec >/dev/full
+            exec {PROGRAM} "$@" """,
+    )
+
+
+def test_slurm_waits_for_a_full_disk(allocation: Allocation, tmp_path: Path) -> None:
+    refuse_fetches(allocation, "[ $(wc -l <refused) -lt 20 ]")
+    assert allocation.start().wait(900) == 0
+    assert allocation.shots() == [3000]
+    assert not os.listdir(tmp_path / "scratch")
+
+
+def test_slurm_keeps_the_results_that_their_directory_refuses(allocation: Allocation) -> None:
+    refuse_fetches(allocation, '[ "$5" = results ]')
+    assert allocation.start().wait(900) == 1
+    assert sinter.read_stats_from_csv_files(allocation.shared / "spare/stats.csv")[0].shots == 3000
+
+
+def test_slurm_deletes_no_journal_whose_results_werent_fetched(
+    allocation: Allocation, tmp_path: Path
+) -> None:
+    refuse_fetches(allocation, "true")
+    script = allocation.start()
+    wait_until(lambda: (tmp_path / "refused").exists() and (tmp_path / "refused").stat().st_size > 2, 600)
+    script.terminate()
+    script.wait(900)
+    assert len(os.listdir(tmp_path / "scratch")) == 3
+
+
+def test_slurm_starts_afresh_among_the_users_files(allocation: Allocation, tmp_path: Path) -> None:
+    Sweep(tmp_path, {**SMALL, "max_shots": 3000})
+    for restarts in "01":
+        assert allocation.start(out=".", SLURM_RESTART_COUNT=restarts).wait(900) == 0
+    for results in (tmp_path, allocation.shared.with_suffix(".1") / "results"):
+        assert sinter.read_stats_from_csv_files(results / "stats.csv")[0].shots == 3000
