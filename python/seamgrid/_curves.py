@@ -1,5 +1,6 @@
 """The curves that points form, and their labels."""
 
+import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -11,6 +12,8 @@ from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of
 
 # These tell the curves of one panel apart.
 _CURVE_KEYS = ("d", "rounds", "core", "buffer")
+# A sweep may add these to the metadata that another program has for the same circuit.
+_SWEEPS_OWN_KEYS = (*_CURVE_KEYS[1:], "decoder_dem", "postselected")
 
 # Gives the words for a point's setting. It has several if it lies on several curves.
 Namer = Callable[[Point], list[str]]
@@ -25,18 +28,46 @@ class Panel:
     curves: dict[str, list[Point]]  # By label.
 
 
+def _is_noise(key: str) -> bool:
+    return bool(re.fullmatch(r"p|p_.*|.*(noise|error).*", key))
+
+
 def _may_follow(key: str, leader: str) -> bool:
     """Distances that were run at different noise are different experiments."""
-    return leader != "d" or not re.fullmatch(r"p|p_.*|.*(noise|error).*", key)
+    return leader != "d" or not _is_noise(key)
 
 
-def _follows(points: Sequence[Point], key: str, leader: str) -> bool:
+def _go_together(points: Sequence[Point], key: str, leader: str) -> bool:
     """Whether each value of `leader` has a value of `key` of its own, and they rise or fall together."""
-    if not (_may_follow(key, leader) and is_numeric(points, key) and is_numeric(points, leader)):
-        return False
     steps = list(pairwise(sorted({(point.metadata[leader], point.metadata[key]) for point in points})))
     rises = {after[1] > before[1] for before, after in steps}
     return len(rises) == 1 and all(a != c and b != d for (a, b), (c, d) in steps)
+
+
+def _is_chosen(points: Sequence[Point], key: str) -> bool:
+    """Whether it is set apart from the distance: it is text, or most of its values have several distances."""
+    if not is_numeric(points, key):
+        return True
+    by_value = grouped(points, lambda point: point.metadata[key]).values()
+    return 2 * sum(len(values_of(alike, "d")) > 1 for alike in by_value) > len(by_value)
+
+
+def _follows(points: Sequence[Point], key: str, leader: str) -> bool:
+    """A count of qubits follows the distance even if it does so differently for each layout or basis."""
+    if not (_may_follow(key, leader) and is_numeric(points, key) and is_numeric(points, leader)):
+        return False
+    if _go_together(points, key, leader):
+        return True
+    if leader != "d" or _is_chosen(points, key):
+        return False
+    chosen = [
+        each
+        for each in sorted({each for point in points for each in point.settings})
+        if _is_chosen(points, each)
+    ]
+    parts = grouped(points, lambda point: tuple(point.metadata.get(each) for each in chosen)).values()
+    varied = [part for part in parts if len(values_of(part, key)) > 1 or len(values_of(part, "d")) > 1]
+    return bool(varied) and all(_go_together(part, key, "d") for part in varied)
 
 
 def _span(points: Sequence[Point], key: str, leader: str) -> str:
@@ -99,13 +130,48 @@ def _families(points: Iterable[Point]) -> Iterable[list[Point]]:
     return grouped(points, lambda point: tuple(sorted(set(point.settings) - set(_CURVE_KEYS[1:])))).values()
 
 
-def with_one_distance(points: Sequence[Point]) -> list[Point]:
-    """A file's `d` is the code's. Other programs' rows name no file, so they go by the sweeps'."""
+def _most_observables(points: Iterable[Point]) -> Callable[[Point], int]:
+    def setting(point: Point) -> frozenset[tuple[str, object]]:
+        return frozenset(item for item in point.settings.items() if item[0] not in _SWEEPS_OWN_KEYS)
+
+    most: dict[object, int] = defaultdict(int)
+    for point in points:
+        most[setting(point)] = max(most[setting(point)], point.observables)
+    return lambda point: most[setting(point)]
+
+
+def beside_each_other(points: Sequence[Point]) -> list[Point]:
+    """Other programs' rows name no file or observables, so they go by ours. A file's `d` is the code's."""
     placed = []
+    observables = _most_observables(points)
     for family in _families(points):
         has_only_files = {"file" in point.metadata for point in family if "user" in point.metadata} == {True}
-        placed += [replace(point, stands_beside_files=has_only_files) for point in family]
+        placed += [
+            replace(point, stands_beside_files=has_only_files, observables_beside=observables(point))
+            for point in family
+        ]
     return placed
+
+
+def mixed_lengths(points: Sequence[Point]) -> list[tuple[float, int]]:
+    """The distances and layers of the files that state no rounds, unless those can be one kind of shot.
+
+    That is one length, or a multiple of the distance. Layers may be two rounds thick, and a shot's ends may
+    add or take up to two.
+    """
+    files = [point for point in points if point.rounds is None and point.evidence]
+    has_distances = is_numeric(files, "d") and all(d > 0 for d in values_of(files, "d"))
+    lengths = sorted({(p.metadata["d"] if has_distances else 1, p.layers) for p in files if p.layers})
+    if len({layers for _, layers in lengths}) <= 1:
+        return []
+    last_d, last = lengths[-1]
+    for ends in range(-2, 3):
+        slope = (last - ends) / last_d
+        if all(math.isclose(layers - ends, slope * d) for d, layers in lengths) or all(
+            layers - ends == math.ceil(math.floor(2 * slope) * d / 2) for d, layers in lengths
+        ):
+            return []
+    return lengths
 
 
 def rivals(points: Iterable[Point]) -> list[list[Point]]:
@@ -151,7 +217,7 @@ def swept_key(family: Sequence[Point]) -> str:
     noises = [key for key in keys if key not in _CURVE_KEYS]
     # A key that only follows the distance, such as a count of qubits, is no noise.
     free = [key for key in noises if not _follows(family, key, "d")]
-    most_varied = sorted(free, key=lambda key: -len(values_of(family, key)))
+    most_varied = sorted(free, key=lambda key: (-len(values_of(family, key)), not _is_noise(key)))
     candidates = [key for key in (*most_varied[:1], "d", "rounds") if key in keys]
     varied = [key for key in candidates if len(values_of(family, key)) > 1]
     if any("file" in point.metadata for point in family) and varied in ([], ["rounds"]):
@@ -172,7 +238,12 @@ def panels(family: Sequence[Point], x: str) -> list[Panel]:
         along_d += [key for key in keys if key == noise or _follows(family, key, noise)]
     curve_keys = [key for key in keys if key in along_d]
     # Only along the distance may the shot's length change, and then in proportion.
-    curve_namers = [_namer(family, key, "d" if x == "d" else "") for key in curve_keys]
+    leader = "d" if x == "d" else ""
+    shared = {
+        key: _namer(family, key, leader)
+        for key in curve_keys
+        if key in _CURVE_KEYS or not _follows(family, key, "d")
+    }
     panel_namers = [_namer(family, key, x) for key in keys if key not in curve_keys]
 
     result = []
@@ -180,6 +251,7 @@ def panels(family: Sequence[Point], x: str) -> list[Panel]:
         in_order = sorted(
             members, key=lambda point: sort_key(tuple(point.metadata.get(key) for key in curve_keys))
         )
+        curve_namers = [shared.get(key) or _namer(members, key, leader) for key in curve_keys]
         result.append(Panel(title, x, _by_label(in_order, [*curve_namers, _decoder])))
     return result
 

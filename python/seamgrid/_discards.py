@@ -17,7 +17,7 @@ class Cut:
     """What is left of a point's shots without those whose least gap is below `least_gap`."""
 
     least_gap: int
-    discarded: float  # A share of the shots that have gaps.
+    discarded: float  # A share of all shots, with those that were postselected.
     shots: int
     errors: int
 
@@ -33,9 +33,10 @@ def cuts_of(point: Point) -> list[Cut]:
     bins = sorted({int(key[1:]) for key, count in point.gap_counts.items() if count})
     total = shots = sum(point.gap_counts.values())
     errors = sum(count for key, count in point.gap_counts.items() if key[0] == "E")
+    kept = 1 - point.discards / max(point.shots + point.discards, 1)
     cuts = []
     for gap in bins:
-        cuts.append(Cut(gap, 1 - shots / total, shots, errors))
+        cuts.append(Cut(gap, 1 - kept * shots / total, shots, errors))
         wrong = point.gap_counts.get(f"E{gap}", 0)
         shots, errors = shots - wrong - point.gap_counts.get(f"C{gap}", 0), errors - wrong
     return cuts

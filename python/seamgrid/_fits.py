@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from seamgrid._points import Z_95, Point, grouped
+from seamgrid._points import Z_95, Interval, Point, grouped
 
 Floats = NDArray[np.float64]
 
@@ -22,15 +22,6 @@ _POOR_FIT = 3
 
 class Unsupported(Exception):
     """The data can't support a fit. The message says what is lacking."""
-
-
-@dataclass(frozen=True)
-class Interval:
-    """A value with its 95% confidence interval."""
-
-    value: float
-    low: float
-    high: float
 
 
 @dataclass(frozen=True)
@@ -66,6 +57,9 @@ class _Curve:
     x: Floats
     y: Floats
     sigma: Floats
+
+    def mirrored(self) -> "_Curve":
+        return _Curve(-self.x[::-1], self.y[::-1], self.sigma[::-1])
 
     def near(self, x: float, points_a_side: int) -> "_Curve":
         middle = int(np.searchsorted(self.x, x))
@@ -154,6 +148,10 @@ def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
         raise Unsupported(
             f"it takes two distances, each with {_LEAST_ERRORS} errors at two unsaturated noises"
         )
+    # A key such as a fidelity or T1 falls as the noise rises, so the fit is against its inverse.
+    falls = sum(curve.y[-1] - curve.y[0] for curve in curves.values()) < 0
+    if falls:
+        curves = {d: curve.mirrored() for d, curve in curves.items()}
     rough = _rough_crossing(curves)
     curves = {d: curve for d, curve in curves.items() if curve.x[0] <= rough <= curve.x[-1]}
     noise, misfit = _fit_crossing(curves.values(), rough, _POINTS_A_SIDE)
@@ -161,6 +159,8 @@ def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
     with suppress(Unsupported):
         inner, _ = _fit_crossing(curves.values(), rough, _POINTS_A_SIDE - 1)
         noise = Interval(noise.value, min(noise.low, inner.low), max(noise.high, inner.high))
+    if falls:
+        noise = Interval(1 / noise.value, 1 / noise.high, 1 / noise.low)
     return Threshold(noise, list(curves), misfit, any(point.runs for point in points))
 
 
@@ -257,7 +257,7 @@ def fit_suppression(points: Sequence[Point]) -> Suppression:
     unit = "round" if all(point.rounds for point in points) else "shot"
     counts = []
     for point in points:
-        if not (rate := point.estimate(unit)) or point.rate.flag == "saturated":
+        if not (rate := point.estimate(unit)) or point.flag == "saturated":
             continue
         errors = float(point.evidence)
         # The count that would be as precise, were no two flips to cancel.

@@ -13,17 +13,33 @@ from seamgrid import _core
 from seamgrid._points import EARLIER_SPLITTING, Point, Runs, grouped
 from seamgrid._sources import Source, check_independent, read_source
 
+_OURS = re.compile(r"(?P<rule>seamgrid-[a-z]+)-(?P<version>[0-9])\b(?P<suffix>.*)")
+
 
 def _all_runs(points: Sequence[Point]) -> Runs | None:
     return points[0].runs and sum((point.runs for point in points if point.runs), Runs(0, 0, 0))
 
 
+def _fullest_name(points: Sequence[Point]) -> str:
+    """Earlier releases named no model's version. A point superseded anywhere keeps that suffix."""
+    names = [name for point in points if (name := _OURS.fullmatch(point.decoder))]
+    if not names:
+        return max((point.decoder for point in points), key=len)
+    suffix = max(sorted(name["suffix"] for name in names), key=len)
+    return f"{names[0]['rule']}-{max(name['version'] for name in names)}{suffix}"
+
+
 def _total(points: Sequence[Point]) -> Point:
     by_observable = sum((Counter(point.observable_errors) for point in points), Counter[str]())
+    if any(point.errors and not point.observable_errors for point in points):
+        by_observable.clear()  # Counts of only some shots would pass for a lower rate.
     users = sorted({str(point.metadata.get("user", "")) for point in points})
+    shared = {"user": "+".join(user or "-" for user in users)} if len(users) > 1 else {}
     return replace(
         points[0],
-        metadata={**points[0].metadata, "user": "+".join(user or "-" for user in users)},
+        decoder=_fullest_name(points),
+        metadata=points[0].metadata | shared,
+        discards=sum(point.discards for point in points),
         shots=sum(point.shots for point in points),
         errors=sum(point.errors for point in points),
         observable_errors=dict(by_observable),
@@ -42,47 +58,52 @@ def _experiment(point: Point) -> str:
     )
 
 
-def _with_lengths(sources: Sequence[Source]) -> Iterator[sinter.TaskStats]:
-    """All rows. One whose `noise_id` has no length gets it, if its id is that of a known experiment."""
+def _with_experiments(sources: Sequence[Source]) -> Iterator[tuple[sinter.TaskStats, str]]:
+    """All rows, each with its id's experiment if known, or "". A `noise_id` then gets its length."""
     by_noise = defaultdict(list)
     for noise_id, experiment in sorted(set().union(*(source.experiments for source in sources))):
         by_noise[noise_id.partition("-")[0]].append((noise_id, experiment))
-    for row in (row for source in sources for alike in source.rows.values() for row in alike):
-        given = row.json_metadata if isinstance(row.json_metadata, dict) else {}
-        for noise_id, experiment in by_noise[str(given.get("noise_id"))]:
-            if _core.strong_id(experiment, json.dumps(given)) == row.strong_id:
-                metadata = {**given, "noise_id": noise_id}
-                strong_id = _core.strong_id(experiment, json.dumps(metadata))
-                yield row.with_edits(strong_id=strong_id, json_metadata=metadata)
+    for alike in (alike for source in sources for alike in source.rows.values()):
+        given = alike[0].json_metadata if isinstance(alike[0].json_metadata, dict) else {}
+        for noise_id, experiment in by_noise[str(given.get("noise_id")).partition("-")[0]]:
+            if _core.strong_id(experiment, json.dumps(given)) == alike[0].strong_id:
+                strong_id = _core.strong_id(experiment, json.dumps(given | {"noise_id": noise_id}))
+                for row in alike:
+                    yield (
+                        row.with_edits(strong_id=strong_id, json_metadata=given | {"noise_id": noise_id}),
+                        experiment,
+                    )
                 break
         else:
-            yield row
+            yield from ((row, "") for row in alike)
 
 
-def _added(a: sinter.TaskStats, b: sinter.TaskStats) -> sinter.TaskStats:
-    """A point that one directory has superseded has a suffix on its decoder there, and keeps that."""
-    shorter, longer = sorted((a, b), key=lambda row: len(row.decoder))
-    if re.fullmatch(rf"{re.escape(shorter.decoder)}(-[0-9a-f]{{6}})+", longer.decoder):
-        shorter = shorter.with_edits(decoder=longer.decoder)
-    return shorter + longer
+def _counted(rows: Sequence[sinter.TaskStats], experiment: str) -> Point:
+    """The sum of one id's rows."""
+    points = [Point.from_row(row) for row in rows]
+    decoders = {re.sub(r"(-[0-9a-f]{6})+$", "", _OURS.sub(r"\g<rule>", row.decoder)) for row in rows}
+    if len(decoders) > 1 or any(row.json_metadata != rows[0].json_metadata for row in rows):
+        raise ValueError(f"rows of the strong_id {rows[0].strong_id:.16} differ in their decoder or metadata")
+    return replace(_total(points), experiment=experiment)
 
 
 def read_points(paths: Sequence[Path]) -> list[Point]:
     """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file."""
     sources = [read_source(path) for path in paths]
     check_independent(sources)
-    rows: dict[str, sinter.TaskStats] = {}
-    for row in _with_lengths(sources):
-        rows[row.strong_id] = _added(rows[row.strong_id], row) if row.strong_id in rows else row
+    rows = defaultdict(list)
+    for row, experiment in _with_experiments(sources):
+        rows[row.strong_id, experiment].append(row)
+    counted = [_counted(alike, experiment) for (_, experiment), alike in rows.items()]
     estimates = (point for source in sources for point in source.estimates.values())
     pooled = [
-        replace(max(same, key=lambda point: len(point.decoder)), runs=_all_runs(same))
+        _total(same)
         for same in grouped(
             estimates, lambda point: (point.strong_id, EARLIER_SPLITTING in point.decoder)
         ).values()
     ]
     points = []
-    for alike in grouped([*map(Point.from_row, rows.values()), *pooled], _experiment).values():
+    for alike in grouped([*counted, *pooled], _experiment).values():
         # One user's rows of different ids are different tasks, however alike their metadata.
         distinct_users = len({point.metadata.get("user") for point in alike}) == len(alike)
         points += [_total(alike)] if len(alike) > 1 and distinct_users else alike

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -16,6 +16,7 @@ from seamgrid import _core
 K = TypeVar("K")
 
 Z_95 = 1.959964
+MOST_COUNTED_OBSERVABLES = 256  # Rows have each one's errors up to this many.
 # The decoders of results in format version 1, which guessed how many rounds a Stim file's shot has.
 _FIRST_RELEASE = ("seamgrid-plain", "seamgrid-correlated")
 # It ends the decoder of an estimate by method 1, which may be far too low and so gets a curve of its own.
@@ -31,6 +32,24 @@ def is_number(value: object) -> TypeGuard[float]:
 
 def _count(value: object) -> int | None:
     return value if isinstance(value, int) and 0 <= value < 2**63 else None
+
+
+def _by_mask(counts: Counter[str]) -> dict[str, int]:
+    """Each observable's errors, from what sinter counts with `count_observable_error_combos`."""
+    errors = Counter[str]()
+    for key, count in counts.items():
+        if mask := re.fullmatch("obs_mistake_mask=([E_]+)", key):
+            errors.update({f"L{i}": count for i, mark in enumerate(mask[1]) if mark == "E"})
+    return dict(+errors)
+
+
+@dataclass(frozen=True)
+class Interval:
+    """A value with its 95% confidence interval."""
+
+    value: float
+    low: float
+    high: float
 
 
 @dataclass(frozen=True)
@@ -57,6 +76,9 @@ class Point:
     strong_id: str = ""
     stands_beside_files: bool = False  # It is another program's row of a file that a sweep has run.
     runs: Runs | None = None  # If its rate is estimated. It then has no shots.
+    discards: int = 0
+    experiment: str = ""  # All that a file's `strong_id` covers but its metadata, if that is known.
+    observables_beside: int = 1  # The most that other rows of its settings show.
 
     @staticmethod
     def from_row(row: sinter.TaskStats) -> "Point":
@@ -76,7 +98,14 @@ class Point:
             for pattern in (r"L\d+", "[CE](0|[1-9][0-9]*)")
         )
         return Point(
-            decoder, metadata, row.shots - row.discards, row.errors, by_observable, by_gap, row.strong_id
+            decoder,
+            metadata,
+            row.shots - row.discards,
+            row.errors,
+            by_observable or _by_mask(row.custom_counts),
+            by_gap,
+            row.strong_id,
+            discards=row.discards,
         )
 
     @staticmethod
@@ -87,7 +116,8 @@ class Point:
         is_earlier = split["runs"] and split.get("method", 1) == 1
         decoder = stored["decoder"] + (EARLIER_SPLITTING if is_earlier else "")
         point = Point.from_row(sinter.TaskStats(stored["strong_id"], decoder, metadata))
-        return replace(point, runs=Runs(int(split["runs"]), float(split["sum"]), float(split["norm"])))
+        runs = Runs(int(split["runs"]), float(split["sum"]), float(split["norm"]))
+        return replace(point, runs=runs, experiment=stored.get("experiment", ""))
 
     @property
     def estimator(self) -> str:
@@ -107,6 +137,12 @@ class Point:
         return _count(self.metadata.get("rounds"))
 
     @property
+    def layers(self) -> int | None:
+        """A file's length in its model's rounds, which are mostly the circuit's."""
+        length = re.fullmatch(r"\w+-([0-9]{1,18})", str(self.metadata.get("noise_id")))
+        return int(length[1]) if length else None
+
+    @property
     def code_distance(self) -> float:
         """That of the observable. The built-in circuit's `d` is only one module's."""
         modules = re.fullmatch(r"(\d+)x(\d+)", str(self.metadata.get("modules")))
@@ -117,10 +153,10 @@ class Point:
 
     @property
     def circuit(self) -> str:
-        """Among points of equal settings, it is equal only for those that surely ran the same noise."""
+        """Among points of equal settings, it is equal only for those that ran the same noise and model."""
         noise, _, length = str(self.metadata.get("noise_id", "")).partition("-")
         if noise and length:
-            noise += str(self.metadata.get("decoding_id", ""))
+            noise += str(self.metadata.get("decoding_id", "")) + self.experiment
             return noise if self.rounds is not None else f"{noise}-{length}"
         # An id without a length is from a release that gave some circuits other windows.
         return f"{noise}-" if noise and self.rounds is not None else self.strong_id
@@ -132,8 +168,23 @@ class Point:
             return f"{self.metadata.get('file')} of noise_id {self.metadata['noise_id']}"
         return f"{self.metadata.get('file', 'the point')} of strong_id {self.strong_id:.16}"
 
+    @property
+    def observables(self) -> int:
+        """As far as anything shows. A sweep's row names them if it has several."""
+        if stated := _count(self.metadata.get("observables")):
+            return min(stated, 4096)
+        if self.observable_errors:
+            return min(1 + max(int(key[1:]) for key in self.observable_errors), 4096)
+        return 1 if self.is_a_sweeps else self.observables_beside
+
+    @property
+    def is_a_sweeps(self) -> bool:
+        """Whether it has the metadata that a sweep adds."""
+        has_source = "noise_id" in self.metadata or self.metadata.keys() >= {"modules", "p_bulk", "p_seam"}
+        return has_source and "user" in self.metadata
+
     def _rate_with(self, rounds: int | None) -> _core.ErrorRate:
-        observables = min(_count(self.metadata.get("observables")) or 1, 4096)
+        observables = self.observables
         if self.runs:
             return _core.split_rate(self.runs.count, self.runs.total, self.runs.norm, rounds, observables)
         counts = list(self.observable_errors.values())
@@ -143,15 +194,41 @@ class Point:
     def rate(self) -> _core.ErrorRate:
         return self._rate_with(self.rounds)
 
+    @cached_property
+    def _extremes(self) -> list[_core.ErrorRate]:
+        """The rates if the most flips cancel and if the fewest do, unless its observables were counted."""
+        if self.observable_errors or not self.errors or not 1 < self.observables <= MOST_COUNTED_OBSERVABLES:
+            return []
+        in_random_sets = [math.ceil(self.errors / (2 - 2 ** (1 - self.observables)))] * self.observables
+        return [
+            _core.error_rate(self.shots, self.errors, counts, self.rounds, len(counts))
+            for counts in ([self.errors], in_random_sets)
+        ]
+
+    @property
+    def has_uncorrected_shots(self) -> bool:
+        """Those that are left are then no fair sample."""
+        return self.discards > 0 and self.is_a_sweeps and "postselected" not in self.metadata
+
+    @property
+    def flag(self) -> str:
+        """Why it lacks a rate, if it does."""
+        if self.has_uncorrected_shots:
+            return "uncorrected shots"
+        return self.rate.flag or next((rate.flag for rate in self._extremes if rate.flag), "")
+
     def flips_per_shot(self) -> _core.Estimate | None:
         """In proportion to the logical flips in a shot, those that cancel included, if it is measured."""
-        return self._rate_with(2**30).per_round if self.rate.flag == "" else None
+        return self._rate_with(2**30).per_round if self.flag == "" else None
 
-    def estimate(self, unit: str) -> _core.Estimate | None:
+    def estimate(self, unit: str) -> Interval | None:
         """The rate per "shot" or "round", unless it says nothing. With no errors, only its `high` does."""
-        if self.rate.flag in ("", "no errors"):
-            return self.rate.per_shot if unit == "shot" else self.rate.per_round
-        return self.rate.per_shot if self.rate.flag == "saturated" and unit == "shot" else None
+        if self.flag not in ("", "no errors") and (self.flag, unit) != ("saturated", "shot"):
+            return None
+        each = (rate.per_shot if unit == "shot" else rate.per_round for rate in (self.rate, *self._extremes))
+        if not (rates := [rate for rate in each if rate]):
+            return None
+        return Interval(rates[0].value, min(rate.low for rate in rates), max(rate.high for rate in rates))
 
     @property
     def settings(self) -> dict[str, Any]:

@@ -6,19 +6,22 @@ hold far beyond its distances. So an interval covers the fits with every plausib
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
 
-from seamgrid._fits import Count, Floats, Interval, Law, Suppression, Unsupported, fit_law, measured
-from seamgrid._points import Z_95
+from seamgrid._fits import Count, Floats, Law, Suppression, Unsupported, fit_law, measured
+from seamgrid._points import Z_95, Interval
 
 # The least, the usual and the most. A shot of unknown length may have d rounds, or a fixed number.
 _POWERS = {"round": (-1.5, -0.5, 1.0), "shot": (-1.5, 0.5, 2.0)}
 _POWER_STEP = 0.25
 # Smaller distances say less about large ones, however well they are measured.
 _LARGEST_DISTANCES = 3
+# Below this, a module corrects no error, and follows no such law.
+_LEAST_DISTANCE = 3
 # Above this, rates per shot bend towards their plateau.
 _MOST_PER_SHOT = 0.1
 _SEARCHED_DISTANCES = np.geomspace(1, 1e5, 2000)
@@ -65,7 +68,8 @@ def _last_crossing(log_rates: Floats, wanted: float) -> float:
 
 def _by_parity(counts: Sequence[Count]) -> list[list[Count]]:
     """Odd and even modules follow different laws, even where the code's distance is even for both."""
-    return [[count for count in counts if round(count.module_distance) % 2 == parity] for parity in (0, 1)]
+    usable = [count for count in counts if count.module_distance >= _LEAST_DISTANCE]
+    return [[count for count in usable if round(count.module_distance) % 2 == parity] for parity in (0, 1)]
 
 
 def _largest_alike(counts: Sequence[Count]) -> list[Count]:
@@ -93,27 +97,46 @@ def project(fit: Suppression) -> Projection:
 
 
 def interpolate(fit: Suppression, rate: float) -> Interval | None:
-    """The code's distance for a rate, from the two nearest that were measured on either side of it."""
+    """The code's distance for a rate, from the two nearest that were measured on either side of it.
+
+    Any law fits two points, even if a floor has set in between them. So the interval is their whole span,
+    unless a third distance bears the law out.
+    """
 
     def is_above(distance: float) -> bool:
         here = [count for count in fit.counts if count.distance == distance]
         return sum(count.errors for count in here) > rate * sum(count.exposure for count in here)
 
     pairs = [
-        (near, far)
+        (near, far, measured(alike))
         for alike in _by_parity(fit.counts)
         for near, far in pairwise(measured(alike))
         if is_above(near) and not any(is_above(d) for d in measured(alike) if d >= far)
     ]
     if not pairs:
         return None
-    ends = min(pairs, key=lambda pair: pair[1] - pair[0])
-    try:
-        return _fit_laws([count for count in fit.counts if count.distance in ends], fit.unit).distance_for(
+    near, far, distances = min(pairs, key=lambda pair: pair[1] - pair[0])
+
+    def through(*chosen: float) -> Interval:
+        return _fit_laws([count for count in fit.counts if count.distance in chosen], fit.unit).distance_for(
             rate
         )
+
+    try:
+        between = through(near, far)
     except Unsupported:
         return None
+    check = Interval(between.value, near, far)
+    before, beyond = [d for d in distances if d < near], [d for d in distances if d > far]
+    with suppress(Unsupported):
+        if beyond:
+            check = through(near, far, beyond[0])
+        elif before:
+            # A floor may still hold the last rate up. The earlier two say where the crossing would then lie.
+            floorless = max(through(before[-1], near).low, near)
+            check = through(before[-1], near, far)
+            check = replace(check, low=min(check.low, floorless))
+    return Interval(between.value, min(between.low, check.low), max(between.high, check.high))
 
 
 def _fit_laws(counts: Sequence[Count], unit: str) -> Projection:

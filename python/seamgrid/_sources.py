@@ -44,6 +44,7 @@ def _read_rows(stats: Path, is_sweeps: bool) -> list[sinter.TaskStats]:
     )
     if left_out:
         print(f"warning: {stats} {left_out.decode(errors='replace')}. That is left out", file=sys.stderr)
+    csv.field_size_limit(max(csv.field_size_limit(), len(content)))  # A row may have many runs' labels.
     header, *lines = io.StringIO(content.decode("utf-8-sig"), newline=None)
     sinter.read_stats_from_csv_files(io.StringIO(header))  # It refuses any other format.
     lines = [line for line in lines if line.strip(", \n")]  # A spreadsheet saves an empty row as commas.
@@ -95,13 +96,16 @@ def labels_of(row: sinter.TaskStats) -> Iterator[tuple[str, int, int, int]]:
             yield label[1], int(label[2]), int(label[3]), shots
 
 
-def _lacks_labels(row: sinter.TaskStats) -> bool:
-    """Whether it has a sweep's shots that could be anyone's: an earlier release's, or stripped ones."""
-    metadata = row.json_metadata
+def _lacks_labels(rows: _Rows) -> bool:
+    """Whether they have a sweep's shots that could be anyone's: an earlier release's, or stripped ones."""
+    metadata = rows[0].json_metadata
     is_sweeps = (
-        row.decoder.startswith("seamgrid") and isinstance(metadata, dict) and metadata.keys() >= _SWEEPS_KEYS
+        rows[0].decoder.startswith("seamgrid")
+        and isinstance(metadata, dict)
+        and metadata.keys() >= _SWEEPS_KEYS
     )
-    return is_sweeps and row.shots > sum(shots for *_, shots in labels_of(row))
+    labelled = sum(shots for row in rows for *_, shots in labels_of(row))
+    return is_sweeps and sum(row.shots for row in rows) > labelled
 
 
 def _check_labels(key: str, sources: Sequence[Source]) -> None:
@@ -116,7 +120,7 @@ def _check_labels(key: str, sources: Sequence[Source]) -> None:
             f"{where}, of the point {key:.16}, so one row is a copy or has the same seed; leave it out"
         )
     for source in sources if len(sources) > 1 else ():
-        if any(map(_lacks_labels, source.rows[key])):
+        if _lacks_labels(source.rows[key]):
             other = next(each for each in sources if each is not source)
             raise ValueError(
                 f"{source.path} has shots of the point {key:.16} without a label, so perhaps it is a copy of "

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from seamgrid.__main__ import PROGRAM, environment
 from seamgrid._core import Error
+from seamgrid._points import MOST_COUNTED_OBSERVABLES
 from seamgrid._tasks import Entry, rule_of
 from seamgrid.circuits import error_model
 from seamgrid.decoder import _choose_rule
@@ -28,7 +29,6 @@ from seamgrid.sinter import SinterDecoder
 _BATCH_BYTES = 1 << 22
 # A worker takes about this long to start, so each gets shots that took the sweep at least as long.
 _LEAST_SECONDS = 0.5
-_MOST_COUNTED_OBSERVABLES = 256  # As in a sweep.
 _CANT_LOAD = 97  # A worker's exit status.
 
 _Decoders = Mapping[str, sinter.Decoder]
@@ -144,7 +144,7 @@ def _compared(own: NDArray[np.bool_], by_observable: NDArray[np.bool_]) -> Count
     other = by_observable.any(axis=1)
     shots = {"both": own & other, "only_this": own > other, "only_other": own < other}
     counts = Counter({"shots": len(own), **{key: int(each.sum()) for key, each in shots.items()}})
-    if 1 < by_observable.shape[1] <= _MOST_COUNTED_OBSERVABLES:
+    if 1 < by_observable.shape[1] <= MOST_COUNTED_OBSERVABLES:
         counts["itemized"] = len(own)
         counts.update({f"L{i}": int(errors) for i, errors in enumerate(by_observable.sum(axis=0))})
     return counts

@@ -17,11 +17,20 @@ from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.ticker import MaxNLocator
 
 from seamgrid import plots
-from seamgrid._curves import Panel, across_distances, families, panels, rivals, swept_key, with_one_distance
+from seamgrid._curves import (
+    Panel,
+    across_distances,
+    beside_each_other,
+    families,
+    mixed_lengths,
+    panels,
+    rivals,
+    swept_key,
+)
 from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
-from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
+from seamgrid._fits import Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
-from seamgrid._points import Point, is_numeric, sort_key, values_of
+from seamgrid._points import Interval, Point, is_numeric, sort_key, values_of
 from seamgrid._projection import interpolate, project
 
 Fit = TypeVar("Fit", Threshold, Suppression)
@@ -35,10 +44,24 @@ _LINES_AFTER_A_SWEEP = 20
 
 def _check_one_circuit_a_setting(points: Sequence[Point]) -> None:
     for group in rivals(points):
-        names = " and ".join(point.origin for point in group[:2])
+        origins = sorted({point.origin for point in group})
+        if len(origins) == 1:
+            raise Unsupported(
+                f"{origins[0]} was decoded in two ways, as by two releases: run it again, or leave one out"
+            )
+        names = " and ".join(origins[:2])
         raise Unsupported(
             f"{names} are different circuits with the same settings: give them `metadata` that differs, "
             "or leave one out"
+        )
+
+
+def _check_one_kind_of_shot(points: Sequence[Point]) -> None:
+    if lengths := mixed_lengths(points):
+        found = ", ".join(f"{layers} layers at d = {d}" for d, layers in lengths[:6])
+        raise Unsupported(
+            f"its files have {found}, which is neither one length nor a multiple of d: state their rounds, "
+            "or leave some out"
         )
 
 
@@ -52,6 +75,7 @@ class FittedPanel(Generic[Fit]):
         for label, points in groups.items():
             try:
                 _check_one_circuit_a_setting(points)
+                _check_one_kind_of_shot(points)
                 self.fits[label] = fit(points)
             except Unsupported as reason:
                 self.unsupported[label] = str(reason)
@@ -64,7 +88,7 @@ class Analysis:
     """The fits of some points against the key `x`, or against whichever noise each family of them varies."""
 
     def __init__(self, points: Sequence[Point], x: str | None = None) -> None:
-        self.points = points = with_one_distance(points)
+        self.points = points = beside_each_other(points)
         self.against_noise: list[FittedPanel[Threshold]] = []
         self.against_distance: list[FittedPanel[Suppression]] = []
         self.against_discards: list[Panel] = []
@@ -74,7 +98,9 @@ class Analysis:
             raise ValueError(f"no points have a number under the key {x}; their keys are {', '.join(keys)}")
         for family in counted:
             key = x if x is not None and is_numeric(family, x) else swept_key(family)
-            if with_gaps := [point for point in family if point.gap_counts]:
+            if with_gaps := [
+                point for point in family if point.gap_counts and not point.has_uncorrected_shots
+            ]:
                 self.against_discards += discard_panels(with_gaps, key)
             has_distances = is_numeric(family, "d") and min(values_of(family, "d")) > 0
             for panel in panels(family, key) if key != "d" else ():
@@ -186,11 +212,9 @@ def _point_summary(point: Point) -> dict[str, Any]:
         "estimator": point.estimator,
         "shots": point.shots,
         "errors": point.errors,
-        "flag": point.rate.flag,
-        **{
-            f"per_{unit}": rate and asdict(Interval(rate.value, rate.low, rate.high))
-            for unit, rate in rates.items()
-        },
+        "discards": point.discards,
+        "flag": point.flag,
+        **{f"per_{unit}": rate and asdict(rate) for unit, rate in rates.items()},
     }
 
 
@@ -263,13 +287,14 @@ def _table(rows: Sequence[Sequence[object]]) -> Iterator[str]:
 def _points_text(summary: dict[str, Any]) -> Iterator[str]:
     points = summary["points"]
     keys = sorted({key for point in points for key, value in point["metadata"].items() if value != ""})
-    rows: list[list[object]] = [[*keys, "code d", "decoder", "shots", "errors", "per shot", "per round", ""]]
+    counted = ["shots", "errors", *(["discards"] if any(point["discards"] for point in points) else [])]
+    rows: list[list[object]] = [[*keys, "code d", "decoder", *counted, "per shot", "per round", ""]]
     for point in points:
         rates = [_with_interval(point[key], ".2e") for key in ("per_shot", "per_round")]
         settings = [*(point["metadata"].get(key, "-") for key in keys), point["code_distance"] or "-"]
-        counts = [point["shots"], point["errors"]]
+        counts = [point[key] for key in counted]
         if point["estimator"] == "splitting":
-            counts, rates = ["-", "-"], [rate if rate == "-" else f"~{rate}" for rate in rates]
+            counts, rates = ["-"] * len(counted), [rate if rate == "-" else f"~{rate}" for rate in rates]
         rows.append([*settings, point["decoder"], *counts, *rates, point["flag"]])
     yield from _table(rows)
     if any(point["estimator"] == "splitting" for point in points):
@@ -337,7 +362,8 @@ def _after_sweep(out: Path) -> None:
     plots.draw_sweep(out)
     analysis = Analysis(read_points([out]))
     summary = analysis.summary()
-    if summary["thresholds"] or summary["suppression"] or summary["discards"]:
+    had_fits = (out / "analysis/analysis.json").exists()
+    if had_fits or summary["thresholds"] or summary["suppression"] or summary["discards"]:
         analysis.save(out / "analysis", only_fits=True)
         print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
 

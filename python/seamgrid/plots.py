@@ -23,7 +23,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, NullFormatter
 
-from seamgrid._curves import Panel, families, panels, swept_key
+from seamgrid._curves import Panel, families, mixed_lengths, panels, swept_key
 from seamgrid._points import Point, grouped, values_of
 from seamgrid._sources import read_source
 
@@ -108,7 +108,8 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
         colors[label] = colormaps["viridis"](
             0.85 * settings.index(setting_of[label]) / max(len(settings) - 1, 1)
         )
-        style = {"color": colors[label], "linestyle": line if is_numeric else "none", "marker": marker}
+        is_joined = is_numeric and not mixed_lengths(curve)
+        style = {"color": colors[label], "linestyle": line if is_joined else "none", "marker": marker}
         shown = label if len(decoders) > 1 or not setting_of[label] else setting_of[label].removesuffix(", ")
         _draw_curve(axes, {point: xs[point] for point in curve}, unit, shown, **style)
     if any(point.runs and point.estimate(unit) for point in points):
@@ -149,11 +150,9 @@ def make_axes(count: int, per_group: int = 1) -> tuple[Figure, list[Axes]]:
 def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
     """Rates per shot and per round with their 95% intervals. A footnote counts those that give none."""
     drawn = [point for point in points if point.estimate("shot")]
-    left_off = Counter(point.rate.flag for point in points if not point.estimate("shot"))
+    left_off = Counter(point.flag for point in points if not point.estimate("shot"))
     no_rounds = Counter(
-        point.rate.flag if point.rounds else "of unknown length"
-        for point in drawn
-        if not point.estimate("round")
+        point.flag if point.rounds else "of unknown length" for point in drawn if not point.estimate("round")
     )
     shown = [panel for family in families(drawn) for panel in panels(family, swept_key(family))]
     if beyond := sum(len(curve) for panel in shown[MOST_PANELS:] for curve in panel.curves.values()):

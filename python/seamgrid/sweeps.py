@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 import sinter
 
 from seamgrid._core import RULE_VERSION, Error
-from seamgrid._fits import Interval
+from seamgrid._points import Interval
 from seamgrid._program import run_program
 from seamgrid._rival_rows import rivals_of, row_of_rival
 from seamgrid._sources import read_source
@@ -106,8 +106,7 @@ def _estimates(entries: list[Entry], out: Path, run: int) -> list[Estimate]:
     found = {}
     for strong_id, point in read_source(out).estimates.items():
         rates = (point.estimate("shot"), point.estimate("round"))
-        per_shot, per_round = (Interval(rate.value, rate.low, rate.high) if rate else None for rate in rates)
-        found[strong_id] = Estimate(strong_id, point.decoder, point.metadata, per_shot, per_round)
+        found[strong_id] = Estimate(strong_id, point.decoder, point.metadata, *rates)
     if not entries:
         return sorted(found.values(), key=lambda estimate: estimate.decoder)
     estimates = []

@@ -1,0 +1,249 @@
+"""`analyze` claims no more than its rows show."""
+
+import json
+import math
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import sinter
+from matplotlib.figure import Figure
+from scipy.optimize import brentq
+
+from seamgrid import _core
+from seamgrid._merge import read_points
+from seamgrid._points import Point
+from seamgrid.analysis import Analysis
+from seamgrid.plots import draw_panel
+from sweeping import Sweep
+from test_analysis import NOISES, THRESHOLD, along_a_seam, counted, drawn, power_law
+from test_analysis_identity import law, row, write
+
+FILE = {"user": "", "file": "a.stim", "noise_id": "0123456789ab-11"}
+
+
+def summary_of(*sources: Path) -> Any:
+    return Analysis(read_points(sources)).summary()
+
+
+@pytest.mark.parametrize("sets", [(1, 1, 0), (0, 0, 1), (1, 1, 1), (3, 1, 1)])
+def test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail(
+    tmp_path: Path, sets: Sequence[int]
+) -> None:
+    """`sets` are the odds of a round's flipping the first observable, the second, and both."""
+    per_round, rounds, shots = 0.005, 100, 10**8
+    step = [1 - per_round, *(per_round * each / sum(sets) for each in sets)]
+    chances = np.linalg.matrix_power([[step[a ^ b] for a in range(4)] for b in range(4)], rounds)[0]
+    first, second, both = (round(shots * chance) for chance in chances[1:])
+    metadata = {"d": 3, "rounds": rounds}
+    theirs = row(metadata, (first + second + both) / shots, "theirs", shots)
+    ours = theirs.with_edits(
+        strong_id="a",
+        decoder="ours",
+        json_metadata={**metadata, **FILE, "observables": 2},
+        custom_counts=Counter(L0=first + both, L1=second + both),
+    )
+    masks = Counter(
+        {f"obs_mistake_mask={mask}": n for mask, n in (("E_", first), ("_E", second), ("EE", both))}
+    )
+    with_masks = theirs.with_edits(strong_id="b", decoder="with masks", custom_counts=masks)
+    exact, wide, by_masks = (
+        point["per_round"]
+        for point in summary_of(write(tmp_path / "a.csv", [ours, theirs, with_masks]))["points"]
+    )
+    assert exact == by_masks
+    assert exact["value"] == pytest.approx(per_round, rel=1e-3)
+    assert wide["low"] < per_round < wide["high"] < 1.4 * wide["low"]
+
+
+def test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded(tmp_path: Path) -> None:
+    def summary(**more: object) -> Any:
+        counts = Counter(C0=90, E0=10, C9=150)
+        stats = sinter.TaskStats(
+            "a", "x", FILE | more, shots=1000, errors=10, discards=750, custom_counts=counts
+        )
+        return summary_of(write(tmp_path / "a.csv", [stats]))
+
+    uncorrected = summary(decoder_dem=True)
+    (point,) = uncorrected["points"]
+    assert (point["flag"], point["per_shot"], uncorrected["discards"]) == ("uncorrected shots", None, [])
+    postselected = summary(postselected=True)
+    assert postselected["points"][0]["discards"] == 750
+    assert [cut["discarded"] for cut in postselected["discards"][0]["cuts"]] == pytest.approx([0.75, 0.85])
+
+
+@pytest.mark.parametrize(
+    "distances", [(9, 17), (5, 9, 17), (7, 9, 17), (9, 13, 15), (5, 9, 17, 21), (7, 9, 11)]
+)
+def test_a_measured_distance_covers_the_truth_above_any_floor(distances: Sequence[int]) -> None:
+    def rate(d: float, floor: float) -> float:
+        return floor + 0.04 * math.pow(0.012, d / 2) / math.sqrt(d)
+
+    random = np.random.default_rng(1)
+    covered = []
+    for _ in range(100):
+        floor, errors = (
+            random.uniform(0, 9e-13) * random.choice([0, 0.001, 0.1, 1, 1]),
+            random.choice([30, 100, 1000]),
+        )
+        shots = {d: min(round(errors / rate(d, floor) / 10**6), 2**62) for d in distances}
+        points = [
+            Point(
+                "x",
+                {"d": d, "rounds": 10**6},
+                n,
+                int(random.binomial(n, -math.expm1(-2e6 * rate(d, floor)) / 2)),
+            )
+            for d, n in shots.items()
+        ]
+        truth = brentq(lambda d, floor: rate(d, floor) / 1e-12 - 1, 3, 99, args=(floor,))
+        (fit,) = Analysis(points).summary()["suppression"]
+        covered += [
+            each["low"] < truth < each["high"]
+            for each in fit["needed_distances"]
+            if each["measured"] and each["rate"] == 1e-12
+        ]
+    assert len(covered) >= 70
+    assert np.mean(covered) >= 0.93
+
+
+def test_a_measured_distance_is_narrow_where_a_third_bears_it_out() -> None:
+    (fit,) = Analysis(counted(along_a_seam, (51, 71, 91), 1)).summary()["suppression"]
+    needed = fit["needed_distances"][0]
+    assert needed["measured"]
+    assert 63 < needed["low"] < needed["high"] < 65
+
+
+def test_distance_two_is_in_no_projection() -> None:
+    def rates(*distances: int) -> Any:
+        points = [
+            Point("x", {"d": d, "rounds": 1}, 10**6, round(10**5 / 2**d * (2 if d == 2 else 1)))
+            for d in distances
+        ]
+        return Analysis(points).summary()["suppression"][0]["projected_rates"]
+
+    assert rates(2, 4) == []
+    assert rates(2, 4, 6) == rates(4, 6) != []
+
+
+@pytest.mark.parametrize(
+    ("layers", "is_joined"),
+    [
+        ((3, 10, 21), False),
+        ((3, 6, 7), False),
+        ((1, 3, 5), True),
+        ((11, 11, 22), False),
+        ((22, 11, 4), False),
+        ((4, 6, 8), True),
+        ((10, 16, 22), True),
+        ((5, 8, 11), True),
+        ((9, 9, 9), True),
+    ],
+)
+def test_files_without_stated_rounds_are_joined_by_their_lengths(
+    layers: Sequence[int], is_joined: bool
+) -> None:
+    analysis = Analysis(
+        [
+            Point("x", {"d": d, "file": f"{d}.stim", "noise_id": f"a{d}-{length}"}, 10**6, 10**5 // d**3)
+            for d, length in zip((3, 5, 7), layers, strict=True)
+        ]
+    )
+    assert len(analysis.summary()["suppression"]) == is_joined
+    assert (
+        any("state their rounds" in each["reason"] for each in analysis.summary()["unsupported"]) != is_joined
+    )
+    draw_panel(axes := Figure().subplots(), analysis.against_distance[0].panel, "shot")
+    assert any(line.get_linestyle() == "-" for line in axes.lines) == is_joined
+
+
+@pytest.mark.parametrize("key", ["fidelity", "T1"])
+def test_a_threshold_is_found_along_a_key_that_falls(key: str) -> None:
+    def of(p: float) -> float:
+        return 1 - p if key == "fidelity" else 1 / p
+
+    def summary(seed: int, noises: Sequence[float]) -> Any:
+        points = drawn(power_law, 10**4, seed, noises)
+        return Analysis(
+            [replace(p, metadata={"d": p.metadata["d"], key: of(p.metadata["p"])}) for p in points]
+        ).summary()
+
+    fits = [fit for seed in range(40) for fit in summary(seed, NOISES)["thresholds"]]
+    assert sum(fit["low"] < of(THRESHOLD) < fit["high"] for fit in fits) >= 36
+    assert "try higher noise" in summary(1, NOISES[:3])["unsupported"][0]["reason"]
+
+
+@pytest.mark.parametrize("layouts", [("square", "hex"), (1, 2)])
+def test_layouts_with_their_own_counts_of_qubits_get_the_fits_of_each_alone(
+    layouts: Sequence[object],
+) -> None:
+    def fits(*sizes: int) -> set[str]:
+        points = [
+            Point(
+                "x",
+                {"layout": layouts[size], "d": d, "p": p, "qubits": d * (d + size), "gates": d**3 + size},
+                10**6,
+                round(10**6 * law(d, p * (1 + size / 20))),
+            )
+            for size in sizes
+            for d in (3, 5, 7)
+            for p in (0.008, 0.009, 0.011, 0.012)
+        ]
+        summary = Analysis(points).summary()
+        return {f"{fit['of']} {fit['value']:.6f}" for fit in summary["thresholds"] + summary["suppression"]}
+
+    assert len(both := fits(0, 1)) == 10
+    assert both == fits(0) | fits(1)
+
+
+def test_a_sweep_leaves_no_fits_of_older_circuits(tmp_path: Path) -> None:
+    sweep = Sweep(
+        tmp_path, {"dem": "*.dem", "metadata": "auto", "rounds_per_shot": 1, "max_shots": 10_000}, seed=1
+    )
+    for p, fits in ((0.1, 1), (0.15, 0)):
+        for d in (3, 5):
+            ends = ["L0", *(f"D{i}" for i in range(d - 1)), ""]
+            (tmp_path / f"d={d}.dem").write_text(
+                "\n".join(f"error({p}) {ends[i]} {ends[i + 1]}" for i in range(d))
+            )
+        sweep.run(None)
+        assert len(json.loads((sweep.out / "analysis/analysis.json").read_text())["suppression"]) == fits
+        assert len(list(sweep.out.glob("analysis/*.png"))) == fits
+    assert "different circuits" in sweep.printed
+
+
+def test_rows_of_one_id_join_under_the_name_that_says_most(tmp_path: Path) -> None:
+    def points(*names: str) -> list[tuple[str, int]]:
+        rows = [sinter.TaskStats("a", name, {"d": 3}, shots=10 + i) for i, name in enumerate(names)]
+        return [(point.decoder, point.shots) for point in read_points([write(tmp_path / "a.csv", rows)])]
+
+    assert points("seamgrid-plain-2", "seamgrid-plain-4") == [("seamgrid-plain-4", 21)]
+    assert points("seamgrid-plain-4", "seamgrid-plain-2-123abc") == [("seamgrid-plain-4-123abc", 21)]
+    with pytest.raises(ValueError, match="differ in their decoder"):
+        points("seamgrid-plain-2", "seamgrid-correlated-2")
+
+
+def test_users_points_of_one_file_with_other_models_stay_apart(tmp_path: Path) -> None:
+    sweeps = [
+        Sweep(tmp_path / user, {"dem": "../a.dem", "user": user, "max_shots": 100}) for user in ("ada", "bob")
+    ]
+    (tmp_path / "a.dem").write_text("error(0.1) D0 L0\nerror(0.2) D0")
+    for sweep in sweeps:
+        sweep.run(None, "--plots=false")
+    ada, bob = sweeps
+    assert len(read_points([ada.out, write(tmp_path / "bob.csv", bob.stats())])) == 1
+    # As an earlier release would have written it, which built another model of that file.
+    (point,) = json.loads((bob.out / "tallies.json").read_text())["points"].values()
+    experiment = json.dumps(json.loads(point["experiment"]) | {"model": "another"})
+    older = bob.stats()[0].with_edits(strong_id=_core.strong_id(experiment, json.dumps(point["metadata"])))
+    assert len(read_points([ada.out, write(tmp_path / "bob.csv", [older])])) == 2
+
+
+def test_a_row_may_have_the_labels_of_many_runs(tmp_path: Path) -> None:
+    labels = Counter({f"run:{10**15 + run}.1:0-10": 10 for run in range(6000)})
+    stats = sinter.TaskStats("a", "x", {}, shots=60_000, custom_counts=labels)
+    assert read_points([write(tmp_path / "a.csv", [stats])])[0].shots == 60_000
