@@ -20,4 +20,5 @@ A lock file that anyone may write would not help with those that earlier release
 
 **Tests:** `tests/test_shared_file_systems.py`, with a stand-in for flock(2). No real NFS was at hand.
 
-**What is left:** On NFS, a node's lock on its directory keeps out only its own machine's processes.
+**A node's lock:** On NFS, a lock on a directory keeps out only its own machine's processes, so two nodes could spoil one. A node now also locks the file `control/lock`.
+It keeps the directory's lock, which is all that earlier releases look at. `test_on_nfs_another_machine_gets_no_running_nodes_directory` shows it.

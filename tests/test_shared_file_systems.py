@@ -97,3 +97,10 @@ def test_on_nfs_a_command_waits_for_the_cluster_file(cluster: Cluster, nfs: dict
                 wait_until(lambda: "id = 3\n" in cluster.file.read_text())
             finally:
                 command.kill()
+
+
+def test_on_nfs_another_machine_gets_no_running_nodes_directory(
+    cluster: Cluster, nfs: dict[str, str]
+) -> None:
+    words = ["node", "--cluster", cluster.file, "--id", 0, "--dir", cluster.directory / "node0"]
+    assert "another node is using" in seamgrid(*words, env=nfs, check=False).stderr

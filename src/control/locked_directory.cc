@@ -15,8 +15,9 @@ namespace seamgrid {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-Fd lock_directory(const Path& directory) {
-  Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+namespace {
+
+Fd locked(Fd lock, const Path& directory) {
   const Time deadline = Clock::now() + kPredecessorTimeout;
   for (Locking locking{}; (locking = take_lock(lock, LOCK_EX | LOCK_NB, directory)) != Locking::kHeld;) {
     if (locking == Locking::kUnsupported) {
@@ -29,8 +30,16 @@ Fd lock_directory(const Path& directory) {
   return lock;
 }
 
+}  // namespace
+
+Fd lock_directory(const Path& directory) {
+  return locked(open_file(directory, O_RDONLY | O_DIRECTORY), directory);
+}
+
 LockedDirectory::LockedDirectory(const Path& data_dir)
-    : Directory(data_dir / "control"), lock_(lock_directory(data_dir)) {
+    : Directory(data_dir / "control"),
+      lock_(lock_directory(data_dir)),
+      file_lock_(locked(open_file(data_dir / "control" / "lock", O_RDWR | O_CREAT), data_dir)) {
   for (const char* part : {"control", "journal", "models"}) {  // Version 1 left them open to all.
     std::error_code absent;
     fs::permissions(data_dir / part, fs::perms::owner_all, absent);

@@ -22,7 +22,8 @@ class LockedDirectory final : public Directory {
  private:
   void set_foreign_data_aside(const Path& node) const;
 
-  Fd lock_;
+  Fd lock_;       ///< Earlier releases take only this one.
+  Fd file_lock_;  ///< On NFS, only this one keeps other machines out.
 };
 
 }  // namespace seamgrid
