@@ -12,4 +12,4 @@ names each stream that it renames.
 
 **Cost:** None known.
 
-**Left open:** A user who was added after the backup stays unknown, though her streams come back.
+A user who was added after the backup stayed unknown, until [a later fix](bug-a_replaced_certificate_stays_out_after_recover.md). `test_a_user_who_was_added_after_the_backup_comes_back` checks that.

@@ -7,9 +7,12 @@ lost its later counts likewise. Rounds write nothing to the catalog, and only a 
 
 **Fix:** Each node, once in a run, marks etcd's term if nobody has. A restore starts nodes, so every resumption is now a fork, and `recover` keeps both sides of a fork.
 
+That was too little. The new test failed once, when the producer finished in the 2 s before etcd resumed, and the third node returned at once. So `recover` also keeps a user's stream
+that most of its replicas' copies still list, whatever the newest says.
+
 **Not chosen:** A mark at every election, which uses up the catalog's memory of marks and shows no more forks. Nor does a node wait for its mark before it serves: streams resume without etcd, so that would
 prove nothing, and a full etcd would stop all reads.
 
-**Test:** `test_recover_keeps_a_deleted_stream_that_a_restore_brought_back`.
+**Test:** `test_recover_keeps_a_deleted_stream_that_a_restore_brought_back`, `Rebuild.KeepsADeletedStreamThatMostOfItsReplicasHaveAgain`, and for the whole kind `CatalogSimulation.RecoveryKeepsOrNamesTheStreamsOfBothHistories`.
 
 **Cost:** One write to etcd after a start. A stream that the other history deleted comes back even if nobody has written to it since the restore.

@@ -311,9 +311,10 @@ def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
     return {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
 
 
-def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_path: Path) -> None:
+@pytest.mark.parametrize("said", ["wal: no space left on device", ""], ids=["logged", "no-room-to-log"])
+def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_path: Path, said: str) -> None:
     full = open_path / "full"
-    script = f'[ "$1" != --version ] && [ -e {full} ] && echo "wal: no space left on device" && exit 1'
+    script = f'[ "$1" != --version ] && [ -e {full} ] && echo "{said}" && exit 1'
     write(cluster, "stream", 1)
     cluster.kill(2)
     full.touch()
@@ -323,7 +324,7 @@ def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_p
         [PROGRAM, "up", "--dir", cluster.directory], env=etcd_that(open_path, script)
     ) as up:
         try:
-            wait_until(lambda: log.read_text()[seen:].count("etcd ended: wal: no space") >= 3)
+            wait_until(lambda: log.read_text()[seen:].count(f"etcd ended: {said}") >= 3)
         finally:
             up.kill()
     assert "removed member" not in log.read_text()[seen:]

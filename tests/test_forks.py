@@ -1,11 +1,38 @@
-"""Most nodes are restored and resume by themselves, and then a node returns with the other history."""
+"""Restored or wiped nodes go on by themselves, and then meet a node with the other history."""
 
 import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import pytest
+
 import seamgrid as sg
-from harness import Cluster, wait_until
-from test_catalog_disks import CIRCUIT, check, disk, put_back, saved_catalog_names, start, write
+from harness import PROGRAM, Cluster, bring_in, kill, wait_until
+from test_catalog_disks import CIRCUIT, MakeCluster, check, disk, put_back, saved_catalog_names, start, write
+
+
+@contextmanager
+def run_node(cluster: Cluster, node: int) -> Iterator[subprocess.Popen[bytes]]:
+    words = [
+        PROGRAM,
+        "node",
+        "--cluster",
+        cluster.file,
+        "--id",
+        node,
+        "--dir",
+        disk(cluster, node),
+        "--units",
+        1,
+    ]
+    with subprocess.Popen([str(word) for word in words]) as process:
+        try:
+            yield process
+        finally:
+            if process.poll() is None:
+                kill(process.pid)
 
 
 def back_up_two(cluster: Cluster) -> list[Path]:
@@ -41,3 +68,62 @@ def test_recover_keeps_a_deleted_stream_that_a_restore_brought_back(cluster: Clu
     write(cluster, "precious", 1)  # It changes nothing in the catalog.
     recover_with_the_third(cluster)
     check(cluster, "precious", 1)
+
+
+def test_a_user_who_was_added_after_the_backup_comes_back(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(3, "--tls")
+    copies = back_up_two(cluster)
+    cluster.run("user", "add", "ada", "--out", tmp_path / "ada")
+    ada = Cluster(tmp_path / "ada")
+    cluster.kill(0)  # So that node 2 must save the rounds.
+    write(ada, "her-stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "her-stream"))
+    restore(cluster, copies)
+    cluster.run("user", "limit", "bob", "--new", "--streams", 1)
+    recover_with_the_third(cluster)
+    check(ada, "her-stream", 1)
+
+
+def test_a_machine_that_their_file_lacks_tells_old_disks_their_age(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(3, "--tls")
+    copies = back_up_two(cluster)
+    old_file = cluster.file.read_text()
+    cluster.kill(2)
+    bring_in(cluster, 3, "replace", 2)
+    present_file = cluster.file.read_text()
+    cluster.kill(0)  # So that node 3 must save the rounds.
+    write(cluster, "stream", 1)
+    cluster.down()
+    cluster.file.write_text(old_file)
+    restore(cluster, copies)
+    wait_until(lambda: cluster.node(0)["state"] == "serving")
+    cluster.file.write_text(present_file)
+    with run_node(cluster, 3):
+        wait_until(lambda: "node 1 has old or damaged data" in cluster.node(0)["problem"])
+        cluster.run("recover", "--yes")
+        check(cluster, "stream", 1)
+
+
+@pytest.mark.parametrize("others_run", [True, False])
+def test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster(
+    make_cluster: MakeCluster, others_run: bool
+) -> None:
+    cluster = make_cluster(1, "--tls")
+    first = Cluster(cluster.directory)
+    first.file = Path(shutil.copy(cluster.file, cluster.directory / "first.toml"))
+    for node in (1, 2):
+        bring_in(cluster, node, "add")
+    write(cluster, "stream", 1)
+    for node in (0,) if others_run else (0, 1, 2):
+        cluster.kill(node)
+    put_back(cluster, 0, None)
+    with ExitStack() as running:
+        wiped = running.enter_context(run_node(first, 0))
+        wait_until(lambda: first.node(0)["state"] == "serving")
+        if others_run:
+            check(first, "stream", 1)
+        else:
+            for node in (1, 2):
+                running.enter_context(run_node(cluster, node))
+            assert wiped.wait(120) == 1
+        check(cluster, "stream", 1)

@@ -248,7 +248,10 @@ def test_recover_waits_though_no_node_answers_yet(cluster: Cluster) -> None:
     assert time.monotonic() - began >= 20
 
 
-def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(
+    make_cluster: MakeCluster, has_successor: bool
+) -> None:
     cluster = make_cluster(4)
     cluster.kill(1)  # So that node 0 must save the rounds.
     write(cluster, "stream", 1)
@@ -270,14 +273,42 @@ def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(make_cl
             waiting.kill()
     again = cluster.run("recover", "--yes", check=False)
     assert "streams wait for node 3" in again.stderr
-    assert "put a node with an unused id in the file" in again.stdout
+    assert "run this again with --gone 3" in again.stdout
+    assert "node 2 answers" in cluster.run("recover", "--yes", "--gone", 2, check=False).stderr
 
-    cluster.file.write_text(f'{cluster.file.read_text()}\n[[nodes]]\nid = 4\naddress = "{free_address()}"\n')
-    words = [PROGRAM, "up", "--dir", cluster.directory, "--units", "1", "--only", "4"]
-    with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
-        try:
-            wait_until(lambda: "Node 4 takes the place" in cluster.run("recover", check=False).stdout)
-        finally:
-            up.kill()
+    if has_successor:
+        cluster.file.write_text(
+            f'{cluster.file.read_text()}\n[[nodes]]\nid = 4\naddress = "{free_address()}"\n'
+        )
+        words = [PROGRAM, "up", "--dir", cluster.directory, "--units", "1", "--only", "4"]
+        with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
+            try:
+                wait_until(lambda: "Node 4 takes the place" in cluster.run("recover", check=False).stdout)
+            finally:
+                up.kill()
     cluster.run("recover", "--yes", "--gone", 3)
+    assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 2, 4][: 3 + has_successor]
+    check(cluster, "stream", 1)
+
+
+def test_gone_gives_the_place_to_the_new_machine_though_the_old_disks_resume(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(5, "--units", 1)
+    write(cluster, "stream", 1)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "stream") for node in range(5)))
+    cluster.down()
+    copies = {
+        node: shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in range(1, 5)
+    }
+    cluster.up()
+    cluster.kill(0)
+    bring_in(cluster, 5, "replace", 0)
+    cluster.down()
+    for node in range(1, 6):
+        put_back(cluster, node, copies.get(node))
+    start(cluster, 5, 1, 2, 3, 4)
+    wait_until(lambda: all(cluster.node(node)["state"] == "serving" for node in copies))
+    cluster.run("recover", "--yes", "--gone", 0)
+    assert [node["id"] for node in cluster.status()["nodes"]] == [1, 2, 3, 4, 5]
     check(cluster, "stream", 1)

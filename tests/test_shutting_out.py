@@ -11,7 +11,7 @@ import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -193,3 +193,29 @@ def test_a_finished_command_does_not_strike_again(
         repeat()
     assert [user["max_streams"] for user in json.loads(cluster.run("user", "list", "--json").stdout)] == [50]
     assert cluster.node(3)["state"] == "serving"
+
+
+def test_remove_revokes_the_certificate_in_use_and_closes_its_connections(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(4, "--tls")
+    removed = Path(shutil.move(cluster.directory / "credentials/node3.pem", tmp_path))
+    cluster.run("credentials")  # It makes another, which the machine never gets.
+    addresses = [cluster.node(node)["address"] for node in range(3)]
+
+    def is_open(link: HTTPConnection) -> bool:
+        try:
+            link.request("GET", "/version")
+            return b"etcd" in link.getresponse().read()
+        except OSError:
+            return False
+
+    with ExitStack() as held:
+        links = [held.enter_context(closing(HTTPConnection(address))) for address in addresses]
+        for link, address in zip(links, addresses, strict=True):
+            link.sock = connect(address, 2, removed)
+        assert all(map(is_open, links))
+        cluster.kill(3)
+        cluster.run("machine", "remove", 3)
+        assert not any(answers(address, 2, removed) for address in addresses)
+        assert not any(map(is_open, links))

@@ -78,6 +78,11 @@ bool Catalog::revokes(const std::string& serial) const {
   return std::ranges::count(revoked_machines, serial, &RevokedMachine::serial) != 0;
 }
 
+bool Catalog::should_record(const RevokedMachine& used) const {
+  return version >= ClusterVersion::k5 && members.contains(used.node) && !used.serial.empty() &&
+         !revokes(used.serial) && std::ranges::count(used_certificates, used) == 0;
+}
+
 UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {
   const auto found = users.find(user);
   if (found == users.end()) return defaults;

@@ -28,7 +28,7 @@ struct StreamRecord {
   std::vector<NodeId> replicas;
   /// The revision at which `replicas` or `moving_to` last changed. At first it equals `id`.
   uint64_t placement = 0;
-  /// Not empty while the stream moves. Nothing changes it but the end of the move, which makes it `replicas`.
+  /// Not empty while the stream moves. It then becomes `replicas`, or is emptied if the move is undone.
   std::vector<NodeId> moving_to;
   /// Tells this stream from any other that has the same id, in another cluster or after a restore. It never
   /// changes. It is never 0, and is random, or from `convert_stored`.
@@ -235,6 +235,8 @@ struct Catalog {
   bool has_removed(NodeId id) const;
   std::vector<std::string> revoked_serials() const;
   bool revokes(const std::string& serial) const;
+  /// Whether a running node's certificate belongs in `used_certificates`, and isn't there.
+  bool should_record(const RevokedMachine& used) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;
 };
 

@@ -102,6 +102,12 @@ void CatalogEdit::defer_revocation(const RevokedMachine& machine) {
   deferred_revocations_.push_back(machine);
 }
 
+void CatalogEdit::record_certificate(const RevokedMachine& used) {
+  if (!catalog_->should_record(used) || std::ranges::count(used_certificates_, used) != 0) return;
+  ++writes_wanted_;
+  used_certificates_.push_back(used);
+}
+
 void CatalogEdit::raise_version(ClusterVersion version) {
   if (version <= catalog_->version) return;
   ++writes_wanted_;
@@ -114,7 +120,11 @@ ClusterMetadata CatalogEdit::next_metadata() const {
   if (has_command_) next.last_command = catalog_->revision + 1;
   std::ranges::copy(revoked_machines_, std::back_inserter(next.revoked_machines));
   std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));
-  for (const RevokedMachine& machine : next.revoked_machines) std::erase(next.deferred_revocations, machine);
+  std::ranges::copy(used_certificates_, std::back_inserter(next.used_certificates));
+  for (const RevokedMachine& machine : next.revoked_machines) {
+    std::erase(next.deferred_revocations, machine);
+    std::erase(next.used_certificates, machine);
+  }
   std::ranges::copy(former_members_, std::back_inserter(next.former_members));
   if (!next.lineage.is_in_term(term_)) next.lineage.add({.number = term_, .id = random_id()});
   return next;

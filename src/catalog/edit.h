@@ -37,6 +37,7 @@ class CatalogEdit {
   void note_command();
   void revoke_machine(const RevokedMachine& machine);
   void defer_revocation(const RevokedMachine& machine);
+  void record_certificate(const RevokedMachine& used);
   void raise_version(ClusterVersion version);
   /// Lets the edit commit only if at most so many other transactions have created streams of this user's
   /// meanwhile.
@@ -69,6 +70,7 @@ class CatalogEdit {
   DeletionCount deleted_;  ///< By this edit.
   std::vector<RevokedMachine> revoked_machines_;
   std::vector<RevokedMachine> deferred_revocations_;
+  std::vector<RevokedMachine> used_certificates_;
   std::vector<NodeId> former_members_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace seamgrid {
@@ -27,6 +29,22 @@ void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, 
   }
   require_news({chosen}, context);
   if (!context.silent.contains(chosen)) edit.put(moving);
+}
+
+bool is_stopped_by_move(const StreamRecord& stream, const std::set<NodeId>& down) {
+  const auto has_majority = [&](const std::vector<NodeId>& nodes) {
+    return 2 * size_t(std::ranges::count_if(nodes, [&](NodeId node) { return down.contains(node); })) <
+           nodes.size();
+  };
+  return !stream.moving_to.empty() && has_majority(stream.replicas) && !has_majority(stream.moving_to);
+}
+
+void plan_undoing_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
+  const StreamRecord* const moving = edit.catalog()->stream(id);
+  if (moving == nullptr || moving->placement != placement) return;
+  StreamRecord staying = *moving;
+  staying.moving_to.clear();
+  edit.put(staying);
 }
 
 void check_rack(const std::string& rack, const Catalog& catalog) {

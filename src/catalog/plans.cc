@@ -66,7 +66,7 @@ struct ChangePlanner {
   void place(StreamRecord stream, std::vector<NodeId> replicas) const {
     if (replicas == stream.replicas || !stream.moving_to.empty()) return;
     stream.moving_to = std::move(replicas);
-    edit.put(stream);
+    if (!is_stopped_by_move(stream, context.silent)) edit.put(stream);
   }
 
   void operator()(const NoChange&) const {}

@@ -93,6 +93,21 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   }
 }
 
+/// Streams resume without etcd. So most of a stream's replicas can take rounds after a restore, and leave no
+/// sign in any catalog. Jobs and temporary streams can start over.
+void keep_what_may_have_resumed(const std::map<NodeId, Catalog>& copies, NodeId node, IndexedCatalog& merged,
+                                RebuiltCatalog& result) {
+  for (const StreamRecord& stream : copies.at(node).streams | std::views::values) {
+    if (merged->stream(stream.id) || stream.job_run != 0 || stream.temporary) continue;
+    const size_t holders = std::ranges::count_if(stream.replicas, [&](NodeId replica) {
+      const StreamRecord* const held =
+          copies.contains(replica) ? copies.at(replica).stream(stream.id) : nullptr;
+      return held != nullptr && held->token == stream.token;
+    });
+    if (2 * holders > stream.replicas.size()) keep(copies.at(node).with_origin(stream), merged, result);
+  }
+}
+
 void note_disputed_limits(const Catalog& fork, const Catalog& newest, RebuiltCatalog& result) {
   for (const auto& [name, known] : fork.users) {
     if (newest.users.contains(name) && newest.users.at(name).limits != known.limits)
@@ -184,6 +199,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (const NodeId node : nodes) {
     if (!is_surely_ancestor(copies.at(node), newest)) merge(copies.at(node), newest, merged, result);
   }
+  for (const NodeId node : nodes) keep_what_may_have_resumed(copies, node, merged, result);
   std::vector<StreamRecord> in_journals;
   std::set<StreamId> missed_moves;
   for (const auto& [node, streams] : unlisted) {
@@ -258,10 +274,14 @@ void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {
   for (auto& [id, runs] : rival_runs(rebuilt.catalog.jobs, {job})) rebuilt.runs_left_out[id].merge(runs);
 }
 
-void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
-  rebuilt.replaced[gone] = successor;
+void drop_machine(RebuiltCatalog& rebuilt, NodeId gone) {
   rebuilt.catalog.members.erase(gone);
   if (!rebuilt.catalog.has_removed(gone)) rebuilt.catalog.former_members.push_back(gone);
+}
+
+void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
+  rebuilt.replaced[gone] = successor;
+  drop_machine(rebuilt, gone);
   for (auto& [id, stream] : rebuilt.catalog.streams) {
     if (!stream.is_on(gone) || stream.is_on(successor)) continue;
     std::ranges::replace(stream.replicas, gone, successor);

@@ -43,6 +43,8 @@ void prefer_held_results(std::map<NodeId, Catalog>& copies,
 /// Takes in what another history has done with the job.
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 
+/// `replace_strangers` then finds its streams other places.
+void drop_machine(RebuiltCatalog& rebuilt, NodeId gone);
 /// `successor` must be a member.
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
 

@@ -497,5 +497,16 @@ TEST(Rebuild, KeepsTheHighestVersionOfAnyCopy) {
   EXPECT_EQ(recovered_from({{0, newest}, {1, other}}).version, ClusterVersion::k4);
 }
 
+TEST(Rebuild, KeepsADeletedStreamThatMostOfItsReplicasHaveAgain) {
+  Catalog backup = trunk();
+  backup.streams.at(512).replicas = {0, 1, 2};
+  Catalog newest = branch(31, 1024, "first", 2000);
+  newest.streams.erase(512);
+  EXPECT_FALSE(recovered_from({{0, newest}, {1, newest}, {2, backup}}).streams.contains(512));
+  const Catalog merged = recovered_from({{0, newest}, {1, backup}, {2, backup}});
+  EXPECT_EQ(merged.streams.at(512).name, "recovered-512");
+  EXPECT_EQ(merged.streams.at(1024).name, "first");
+}
+
 }  // namespace
 }  // namespace seamgrid

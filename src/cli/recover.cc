@@ -85,9 +85,8 @@ int recover(const Options& options) {
   if (!report.unnamed.empty()) {
     fmt::print(
         "The cluster file doesn't name node {}. Either the file is old, or that node was removed after these "
-        "disks were copied. If it was, and streams wait for it, put a node with an unused id in the file, "
-        "start it empty, and run this again.\n",
-        fmt::join(report.unnamed, ", "));
+        "disks were copied. If it was, run this again with --gone {}.\n",
+        fmt::join(report.unnamed, ", "), fmt::join(report.unnamed, " "));
   }
   std::fflush(stdout);
   if (!report.has_work()) {
@@ -141,8 +140,7 @@ Command::Action configure(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
   app.add_flag("--yes", options->yes, "Recover; without this it only says what it would do");
-  app.add_option("--gone", options->gone,
-                 "Nodes that have left for good, whose places other machines may take");
+  app.add_option("--gone", options->gone, "Members that have left for good since the disks were copied");
   app.add_option("--timeout_s", options->timeout_s, "How long to wait for each step")->capture_default_str();
   app.footer(
       "For nodes that run but wait, because most of their disks are old or gone. It\n"

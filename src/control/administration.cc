@@ -206,8 +206,8 @@ void Administration::drain(const DrainNode& command) const {
 }
 
 void Administration::remove_machine(NodeId id) {
-  const bool listed = cluster_.members().contains(id) || serial_of_node(id);
   const Catalog before = change(NoChange{});
+  const bool listed = cluster_.members().contains(id) || !serials_of_node(id, before).empty();
   if ((!listed || before.members.contains(id)) && !before.has_never_come(id)) {
     check_recovery_can_spare(id);
     drain_machine(id);
@@ -230,25 +230,34 @@ void Administration::take_out(NodeId id) {
   see_off(id);
 }
 
-std::optional<std::string> Administration::serial_of_node(NodeId id) const {
+// The operator's folder may have a later one than the machine.
+std::set<std::string> Administration::serials_of_node(NodeId id, const Catalog& catalog) const {
+  std::set<std::string> serials;
+  for (const RevokedMachine& used : catalog.used_certificates) {
+    if (used.node == id) serials.insert(used.serial);
+  }
   const Path file = CredentialFiles{cluster_.credentials}.node(id);
-  if (cluster_.credentials.empty() || !std::filesystem::exists(file)) return std::nullopt;
-  return read_certificate(file).serial();
+  if (!cluster_.credentials.empty() && std::filesystem::exists(file))
+    serials.insert(read_certificate(file).serial());
+  return serials;
 }
 
 // In this order, since etcd may need its vote to remove it.
 void Administration::see_off(NodeId id) const {
   wait_to_leave_etcd(id);
   if (cluster_.credentials.empty()) return;
-  const std::optional<std::string> serial = serial_of_node(id);
-  if (!serial) {
+  const std::set<std::string> serials = serials_of_node(id, change(NoChange{}));
+  if (serials.empty()) {
     spdlog::warn("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
                  id, CredentialFiles{cluster_.credentials}.node(id).string());
-  } else if (!change(RemoveNode{.id = id, .certificate = *serial}).revokes(*serial)) {
+  }
+  for (const std::string& serial : serials) {
+    if (change(RemoveNode{.id = id, .certificate = serial}).revokes(serial)) continue;
     spdlog::warn(
         "node {0}'s certificate isn't revoked; run `machine remove {0}` again once all nodes are upgraded",
         id);
   }
+  wait_for("the voters to close its connections", [&] { return !status().voters_are_restarting(); });
 }
 
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
@@ -270,8 +279,12 @@ void Administration::move_streams(std::variant<AdmitNode, DrainNode> cause) cons
   wait_for("the streams to move", [&] {
     const Catalog catalog = std::visit([&](const auto& command) { return change(command); }, cause);
     std::visit([](auto& command) { command.is_repeat = true; }, cause);
-    return std::ranges::all_of(catalog.streams | std::views::values,
-                               [](const StreamRecord& stream) { return stream.moving_to.empty(); });
+    // A move may have been undone, or put off, for lack of a live majority.
+    return std::ranges::all_of(catalog.streams | std::views::values, [&](const StreamRecord& stream) {
+      if (!stream.moving_to.empty()) return false;
+      if (const auto* const drained = std::get_if<DrainNode>(&cause)) return !stream.is_on(drained->id);
+      return cluster_.replicas != 0 || stream.is_on(std::get<AdmitNode>(cause).id);
+    });
   });
 }
 

@@ -52,7 +52,7 @@ class Administration {
   void take_out(NodeId id);
   void move_streams(std::variant<AdmitNode, DrainNode> cause) const;
   void wait_to_leave_etcd(NodeId id) const;
-  std::optional<std::string> serial_of_node(NodeId id) const;
+  std::set<std::string> serials_of_node(NodeId id, const Catalog& catalog) const;
   /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
   void see_off(NodeId id) const;
   /// Writes the present members into the cluster file. It asks those of `known` who they are.

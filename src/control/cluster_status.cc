@@ -40,10 +40,10 @@ std::set<NodeId> nodes_behind_on_moves(const ClusterStatus& status) {
 
 /// While streams are written, each node lacks something that another has just shown. So those are asked
 /// again, against the same goal.
-std::set<NodeId> nodes_lacking_entries(const ClusterStatus& status, const ControlClient& client,
-                                       std::map<NodeId, Member> nodes, Duration timeout) {
+std::set<NodeId> nodes_lacking_entries(const ClusterStatus& status, const OwedEntries& owed,
+                                       const ControlClient& client, std::map<NodeId, Member> nodes,
+                                       Duration timeout) {
   using namespace std::chrono_literals;
-  const OwedEntries owed(status);
   std::erase_if(nodes, [&](const auto& node) {
     const NodeId id = node.first;
     return !status.nodes.contains(id) || !status.healthy(id) ||
@@ -87,41 +87,22 @@ std::pair<bool, uint64_t> freshness(const Answer<NodeStatus>& node) {
                     : std::pair(false, uint64_t{0});
 }
 
-/// How many racks may fail, whichever they are, and leave a majority of these.
-size_t racks_to_spare(const Topology& topology, const std::vector<NodeId>& nodes) {
-  std::map<NodeId, size_t> in_rack;
-  for (const NodeId node : nodes) in_rack[topology.rack_of(node)]++;
-  std::multiset<size_t, std::greater<>> counts;
-  for (const auto& [rack, count] : in_rack) counts.insert(count);
-  size_t left = nodes.size();
-  size_t racks = 0;
-  for (const size_t count : counts) {
-    left -= count;
-    if (left < majority_of(nodes.size())) break;
-    racks++;
+/// An id may have been used again since the cluster file was written, or since the catalog's disks were
+/// copied. So the file's machine stands if it answers, unless it is from the catalog's past.
+void ask_at_present_addresses(ClusterStatus& status, std::map<NodeId, Member>& asked,
+                              const ControlClient& client, const AskStatus& request, Duration timeout) {
+  std::map<NodeId, Member> moved = status.catalog.members;
+  std::erase_if(moved, [&](const auto& member) {
+    const std::optional<NodeStatus>& node = status.nodes.at(member.first).reply;
+    return asked.at(member.first).address() == member.second.address() ||
+           (node && (node->catalog.revision == 0 ||
+                     ancestry(node->catalog, status.catalog) != Ancestry::kDescendant));
+  });
+  for (auto& [id, answer] : client.ask_all<NodeStatus>(moved, request, timeout)) {
+    status.nodes[id] = std::move(answer);
+    asked[id] = moved.at(id);
   }
-  return racks;
-}
-
-std::string describe_spread(const Cells& cells, const Catalog& catalog, size_t copies) {
-  const Topology& topology = cells.topology();
-  if (topology.is_flat()) return {};
-  std::vector<NodeId> next = cells[0];
-  topology.spread(next, copies);
-  next.resize(std::min(next.size(), copies));
-  size_t spare = racks_to_spare(topology, next);
-  size_t crowded = 0;
-  for (const auto& [id, stream] : catalog.streams) {
-    spare = std::min(spare, racks_to_spare(topology, stream.replicas));
-    crowded += stream.replicas.size() == copies && topology.of(stream.replicas) > topology.of(next) ? 1 : 0;
-  }
-  const auto has_rack = [](const Member& member) { return !member.rack.empty(); };
-  const char* const unit =
-      std::ranges::any_of(catalog.members | std::views::values, has_rack) ? "rack" : "machine";
-  return (spare == 0 ? fmt::format(" The loss of one {} can stop a stream.", unit)
-                     : fmt::format(" Every stream survives the loss of any {} {}{}.", spare, unit,
-                                   spare == 1 ? "" : "s")) +
-         (crowded == 0 ? "" : fmt::format(" Streams that have yet to spread: {}.", crowded));
+  refuse_other_nodes_answers(status.nodes);
 }
 
 }  // namespace
@@ -149,7 +130,7 @@ NodeState ClusterStatus::state(NodeId id) const {
   if (!node->report.trouble.empty() || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
   if (!node->settled || node->report.streams_catching_up != 0 || node->report.job_pieces_awaited != 0 ||
-      behind.contains(id)) {
+      behind.contains(id) || unsure.contains(id)) {
     return NodeState::kCatchingUp;
   }
   return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
@@ -251,7 +232,22 @@ std::string ClusterStatus::why_needed(NodeId id, bool is_leaving) const {
     std::erase_if(copies, [&](NodeId node) { return !left.contains(node); });
     if (std::string why = shortfall(copies, group.size(), "a stream's", "replicas"); !why.empty()) return why;
   }
-  return {};
+  // Jobs need most nodes, and so does resuming. Dead machines must be removable without that.
+  if (is_leaving || left.size() >= majority_of(nodes.size())) return {};
+  return fmt::format("only {} of the cluster's {} nodes would be left healthy", left.size(), nodes.size());
+}
+
+bool ClusterStatus::voters_are_restarting() const {
+  size_t voters = 0;
+  size_t up = 0;
+  bool any_awaits = false;
+  for (const auto& [id, node] : nodes) {
+    if (!node.reply) continue;
+    voters = std::max(voters, node.reply->etcd.voters.size());
+    up += node.reply->etcd.serving || node.reply->etcd.awaits_restart ? 1 : 0;
+    any_awaits |= node.reply->etcd.awaits_restart;
+  }
+  return any_awaits && can_restart_a_voter(up, std::min({voters, nodes.size(), kMaxVoters}));
 }
 
 bool ClusterStatus::has_left_etcd(NodeId id, uint64_t removed_by) const {
@@ -354,31 +350,42 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
   }
   std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
   refuse_other_nodes_answers(status.nodes);
+  if (const bool is_settled = best.first; is_settled)
+    ask_at_present_addresses(status, asked, client, request, timeout);
   refuse_unproven_answers(cluster, status);
   status.behind = nodes_behind_on_moves(status);
-  status.behind.merge(nodes_lacking_entries(status, client, std::move(asked), timeout));
+  const OwedEntries owed(status);
+  status.behind.merge(nodes_lacking_entries(status, owed, client, std::move(asked), timeout));
+  status.unsure = owed.unsure();
   return status;
 }
 
-std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog) {
-  const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
-  size_t copies = cluster.replicas == 0 ? holders : cluster.replicas;
-  for (const auto& [id, stream] : catalog.streams) copies = std::min(copies, stream.replicas.size());
-  const size_t spare = copies - std::min(copies, majority_of(copies));
-  if (spare == 0) return "No node may fail: that takes at least three.";
-  std::string promise =
-      copies >= holders
-          ? fmt::format("Every stream is on all {} nodes, and survives the failure of any {}.", copies, spare)
-          : fmt::format(
-                "Each stream is on {} of the {} nodes, and survives the failure of any {} of its own {}, "
-                "not of any minority of the cluster.",
-                copies, holders, spare, copies);
-  promise += describe_spread(Cells(catalog, cluster.replicas), catalog, copies);
-  if (catalog.members.size() > kMaxVoters) {
-    promise += fmt::format(" Opening a stream also needs {} of the catalog's {} voters.",
-                           majority_of(kMaxVoters), kMaxVoters);
+bool lacks_entries(const ClusterFile& cluster, NodeId id, const NodeStatus& node, const ControlClient& client,
+                   Duration timeout) {
+  ClusterStatus status{.catalog = node.catalog};
+  const std::vector<NodeId> neighbours = Cells(node.catalog, cluster.replicas).neighbours_of(id);
+  std::set<NodeId> replicas(neighbours.begin(), neighbours.end());
+  for (const auto& [stream_id, stream] : node.catalog.streams) {
+    if (stream.is_on(id)) replicas.insert(stream.replicas.begin(), stream.replicas.end());
   }
-  return promise;
+  std::map<NodeId, Member> others = node.catalog.members;
+  const auto own = others.extract(id);
+  if (!own) return false;
+  std::erase_if(others, [&](const auto& other) {
+    return !replicas.contains(other.first) || std::ranges::count(node.unreached, other.first) != 0;
+  });
+  status.nodes = client.ask_all<NodeStatus>(others, AskStatus{.only_own_streams = true}, timeout);
+  refuse_other_nodes_answers(status.nodes);
+  for (const auto& [other, answer] : status.nodes) {  // It may have missed an opening or a move too.
+    if (!answer.reply || !answer.reply->settled) continue;
+    for (const auto& [stream_id, stream] : answer.reply->catalog.streams) {
+      if (stream.placement > node.catalog.revision) status.catalog.streams[stream_id] = stream;
+    }
+  }
+  status.nodes[id].reply = node;
+  const OwedEntries owed(status);
+  return owed.unsure().contains(id) ||
+         !nodes_lacking_entries(status, owed, client, {{id, own.mapped()}}, timeout).empty();
 }
 
 }  // namespace seamgrid

@@ -31,8 +31,9 @@ struct ClusterStatus {
   Catalog catalog;
   std::map<NodeId, Answer<NodeStatus>> nodes;  ///< One for each member.
   /// Those that haven't heard of a stream that has moved to them, or lack entries. Invariant: a healthy node
-  /// has on its disk all that was acknowledged before the status was asked for, as far as healthy nodes show.
+  /// has on its disk all that was acknowledged before the status was asked for.
   std::set<NodeId> behind;
+  std::set<NodeId> unsure;  ///< See `OwedEntries::unsure`.
 
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;
@@ -57,6 +58,8 @@ struct ClusterStatus {
   /// A removed machine has no member of etcd any more, and another votes in its place if one can. The
   /// catalog lacked it at that revision. What a node saw before then may be from before the machine joined.
   bool has_left_etcd(NodeId id, uint64_t removed_by) const;
+  /// Some voter has yet to restart after a revocation, and enough are up for that.
+  bool voters_are_restarting() const;
   std::vector<StreamStatus> streams() const;
   /// Of all streams, the deleted included.
   uint64_t acknowledged() const;
@@ -82,7 +85,9 @@ void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers);
 ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout,
                             CatalogCopies copies = CatalogCopies::kAll);
 
-/// Which failures the cluster survives, as a sentence.
-std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog);
+/// Whether `gather_status` would find that this node lacks entries. It asks only its neighbours, and those
+/// that share its streams.
+bool lacks_entries(const ClusterFile& cluster, NodeId id, const NodeStatus& node, const ControlClient& client,
+                   Duration timeout);
 
 }  // namespace seamgrid

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/promise.h"
+
 namespace seamgrid {
 namespace {
 
@@ -144,9 +146,39 @@ TEST(ClusterStatus, PromisesOnlyTheCopiesThatEveryStreamHas) {
   for (NodeId id = 0; id < 5; ++id) catalog.members[id] = {id};
   ClusterFile cluster;
   cluster.replicas = 5;
-  EXPECT_THAT(describe_promise(cluster, catalog), testing::HasSubstr("any 2"));
+  EXPECT_THAT(describe_promise(cluster, {catalog}), testing::HasSubstr("any 2"));
   catalog.streams[512] = {.id = 512, .replicas = {0, 1, 2}};
-  EXPECT_THAT(describe_promise(cluster, catalog), testing::HasSubstr("any 1"));
+  EXPECT_THAT(describe_promise(cluster, {catalog}), testing::HasSubstr("any 1"));
+}
+
+/// Each letter is a machine's rack.
+ClusterStatus in_racks(std::string_view racks, const std::vector<NodeId>& voters) {
+  ClusterStatus status{.catalog = {.revision = 2000, .identity = 7, .version = kProgramVersion}};
+  for (NodeId id = 0; id < racks.size(); ++id) {
+    status.catalog.members[id] = {.id = id, .host = fmt::format("host{}", id), .rack = {racks[id]}};
+    status.nodes[id].reply = NodeStatus{
+        .etcd = {.serving = std::ranges::count(voters, id) != 0, .voters = voters}, .settled = true};
+  }
+  return status;
+}
+
+TEST(ClusterStatus, SaysIfARackHoldsMostVotersOrHalfOfTheNodes) {
+  const auto promise = [](std::string_view racks, const std::vector<NodeId>& voters) {
+    return describe_promise({.replicas = 3}, in_racks(racks, voters));
+  };
+  using testing::HasSubstr;
+  EXPECT_THAT(promise("aabbc", {0, 1, 2, 3, 4}), AllOf(HasSubstr("any 1 rack."), Not(HasSubstr("stop"))));
+  EXPECT_THAT(promise("aaabc", {0, 1, 2, 3, 4}), HasSubstr("one rack can stop the catalog"));
+  EXPECT_THAT(promise("aaabbc", {0, 1, 3, 4, 5}),
+              AllOf(HasSubstr("one rack can stop jobs"), Not(HasSubstr("stop the catalog"))));
+}
+
+TEST(ClusterStatus, NeedsTheLastNodeOfAMajorityThoughItHoldsNothing) {
+  ClusterStatus status = in_racks("abcdefg", {0, 1, 2, 3, 4});
+  for (const NodeId id : {3, 4}) status.nodes[id].reply.reset();
+  EXPECT_EQ(status.why_needed(6), "");
+  status.nodes[5].reply.reset();
+  EXPECT_THAT(status.why_needed(6), testing::HasSubstr("3 of the cluster's 7 nodes"));
 }
 
 }  // namespace

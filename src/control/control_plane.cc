@@ -12,6 +12,7 @@
 #include "control/etcd/supervisor.h"
 #include "control/member_health.h"
 #include "control/paced_tasks.h"
+#include "control/stuck_moves.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -67,16 +68,26 @@ class ControlPlane::State {
     is_full_ = is_full;
     log_peers(down_.exchange(down), down);
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
+    for (const StreamRecord& stream : stuck_moves_.review(*catalog_, down, loop_.now())) {
+      follower_.submit(std::bind_front(plan_undoing_of_move, stream.id, stream.placement), [](auto&&...) {});
+    }
   }
+
+  void note_caller(const Member& caller) {
+    std::map<NodeId, Member> callers = callers_.get();
+    if (callers.size() < MembershipPolicy::kCandidates) callers[caller.id] = caller;
+    callers_.set(std::move(callers));
+  }
+
+  const std::map<NodeId, Member>& later_members() const { return later_members_; }
 
   bool owns_unnamed_journal() const { return directory_.is_of_first_release(); }
   void on_journal_named() { awaits_journals_name_ = false; }
 
   bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
-    return has_credentials_ && std::ranges::any_of(cluster_.nodes, [&](const Member& node) {
-             return peer_name == node_common_name(node.id) && !catalog.members.contains(node.id) &&
-                    !seen_members_.get().contains(node.id);
-           });
+    const std::optional<NodeId> id = has_credentials_ ? node_named(peer_name) : std::nullopt;
+    return id && !catalog.members.contains(*id) && !seen_members_.get().contains(*id) &&
+           (!catalog.has_removed(*id) || cluster_.members().contains(*id));
   }
 
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
@@ -203,10 +214,22 @@ class ControlPlane::State {
             [this](const std::set<NodeId>& nodes) {
               follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); }, [](auto&&...) {});
             },
-        .on_only_members = std::bind_front(&State::revoke_what_is_due, this, self, machine_.certificate()),
+        .on_only_members =
+            [this, self, certificate = machine_.certificate()](const Catalog& head) {
+              revoke_what_is_due(self, certificate, head);
+              record_certificate({self, certificate}, head);
+            },
         .misses_a_peer = [this] { return !down_.get().empty(); },
         .look_for_self = std::bind_front(&ControlMachine::look_for_self, &machine_),
-        .on_twin = [this](const std::string& reason) { on_loop([reason] { throw Error("{}", reason); }); }};
+        .on_twin = [this](const std::string& reason) { on_loop([reason] { throw Error("{}", reason); }); },
+        .on_later_members =
+            [this](const std::map<NodeId, Member>& members) {
+              on_loop([this, members] {
+                later_members_ = members;
+                announce({});
+              });
+            },
+        .take_callers = [this] { return callers_.exchange({}); }};
   }
 
   void revoke_what_is_due(NodeId self, const std::string& certificate, const Catalog& head) {
@@ -216,6 +239,12 @@ class ControlPlane::State {
         edit.revoke_machine(machine);
     };
     follower_.submit(plan, [](auto&&...) {});
+  }
+
+  /// So that `machine remove` can revoke it, even if this machine is dead by then.
+  void record_certificate(const RevokedMachine& own, const Catalog& head) {
+    if (head.should_record(own))
+      follower_.submit([own](CatalogEdit& edit) { edit.record_certificate(own); }, [](auto&&...) {});
   }
 
   CatalogFollower::Host followers_host() {
@@ -403,6 +432,9 @@ class ControlPlane::State {
   std::atomic<bool> awaits_journals_name_ = directory_.is_of_first_release();
   std::vector<std::string> refused_ = catalog_->revoked_serials();
   bool tells_racks_ = false;  ///< It has done so, or is at it.
+  std::map<NodeId, Member> later_members_;
+  StuckMoves stuck_moves_{self_};
+  Guarded<std::map<NodeId, Member>> callers_;
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   Guarded<ShutOutNames> heard_of_;  ///< From other nodes. Only the supervisor's thread adds to it.
@@ -447,6 +479,10 @@ uint64_t ControlPlane::saved_revision() const { return state_->saved_revision();
 void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full) {
   state_->observe(disk, down, is_full);
 }
+
+void ControlPlane::note_caller(const Member& caller) { state_->note_caller(caller); }
+
+const std::map<NodeId, Member>& ControlPlane::later_members() const { return state_->later_members(); }
 
 bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
 

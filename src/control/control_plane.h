@@ -56,6 +56,11 @@ class ControlPlane {
   /// Tells it what the node has heard from its peers. Call it every 100 ms or so. Those that are `down` are
   /// the last choice for a replica, and so is this node while its disk `is_full` or stuck.
   void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full = false);
+  /// A machine that is no member has sent a heartbeat. It is asked who the members are.
+  void note_caller(const Member& caller);
+  /// The members of another node's later catalog that `catalog()` lacks, or has elsewhere. Exchange
+  /// heartbeats with them too, since a quorum may need them. `on_change` tells of changes.
+  const std::map<NodeId, Member>& later_members() const;
   /// As `EtcdReport::lost_quorum`.
   bool has_lost_quorum() const;
 
@@ -85,9 +90,8 @@ class ControlPlane {
   /// change. Without TLS a caller whom `LocalAccess` admits counts as a node, with the user name "default".
   Caller identify(const std::string& peer_name) const;
 
-  /// Whether the certificate is that of a node which the cluster file lists, the catalog lacks, and this run
-  /// hasn't seen removed. It may know that this disk is old, so it may ask for the etcd's report and send
-  /// heartbeats.
+  /// Whether the certificate is that of a node which the catalog lacks, and which isn't known to have been
+  /// removed. It may know that this disk is old, so it may ask for the etcd's report and send heartbeats.
   bool is_awaited_node(const std::string& peer_name) const;
   /// The journal on the disk has the cluster's identity.
   void on_journal_named();

@@ -121,6 +121,11 @@ uint64_t refusals_version() { return changes_of_refusals; }
 
 std::string node_common_name(NodeId id) { return fmt::format("node:{}", id); }
 bool is_a_nodes(std::string_view common_name) { return common_name.starts_with("node:"); }
+std::optional<NodeId> node_named(const std::string& common_name) {
+  if (!is_a_nodes(common_name)) return std::nullopt;
+  const NodeId id = std::strtoul(&common_name[common_name.find(':') + 1], nullptr, 10);
+  return common_name == node_common_name(id) ? std::optional(id) : std::nullopt;
+}
 std::string user_common_name(const User& user) { return fmt::format("user:{}:{}", user.name, user.key_id); }
 
 std::string own_user_name(const ClusterFile& cluster) {

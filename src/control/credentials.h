@@ -55,6 +55,7 @@ void refuse_certificates(std::vector<std::string> serials);
 
 std::string node_common_name(NodeId id);
 bool is_a_nodes(std::string_view common_name);
+std::optional<NodeId> node_named(const std::string& common_name);
 std::string user_common_name(const User& user);
 /// The first administrator's certificate has just this name. A later one is that of the user so named.
 constexpr std::string_view kAdministratorName = "admin";

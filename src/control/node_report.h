@@ -13,7 +13,10 @@ struct LogLengths {
   uint64_t taken = 0;
   uint64_t committed = 0;
   uint64_t saved = 0;  ///< Committed, and synced on this node's disk. 0 while it lacks the model.
-  SG_FIELDS(taken, committed, saved)
+  /// It has lost nothing that it acknowledged. Releases before 0.4.0 say neither this nor the next.
+  bool is_whole = false;
+  std::optional<uint64_t> cursor;  ///< The round of its own copy, which a majority may not have yet.
+  SG_FIELDS(taken, committed, saved, is_whole, cursor)
 };
 
 /// One stream, as one of its replicas sees it.

@@ -129,8 +129,10 @@ void check_has_left(const ClusterFile& file, const ClusterStatus& status, NodeId
 
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
 /// silent and not in the cluster file, as if it were that machine with an empty disk.
-std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status) {
-  const std::vector<NodeId> gone = silent_and_unnamed(file, status);
+std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status,
+                                      const std::set<NodeId>& named_gone) {
+  std::vector<NodeId> gone = silent_and_unnamed(file, status);
+  std::ranges::stable_partition(gone, [&](NodeId id) { return named_gone.contains(id); });
   std::map<NodeId, NodeId> successors;
   for (const auto& [id, node] : status.nodes) {
     if (node.reply && may_be_later_than(status.catalog, id, *node.reply) && successors.size() < gone.size())
@@ -140,8 +142,23 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   return successors;
 }
 
-/// The same for an id that was given to another machine. Nodes are asked at the cluster file's address. One
-/// that answers there with a catalog may be the former machine, named by an old file.
+/// Those of `gone` that are members. Throws `Error` if anything speaks against the operator's word.
+std::vector<NodeId> members_that_left(const ClusterFile& file, const ClusterStatus& status,
+                                      const std::set<NodeId>& gone) {
+  std::vector<NodeId> left;
+  for (const NodeId id : gone) {
+    if (!status.catalog.members.contains(id)) continue;
+    if (file.members().contains(id) || status.nodes.at(id).reply)
+      throw Error(
+          "node {} answers or is in the cluster file; if it is gone, stop it and take it out of the file",
+          id);
+    check_has_left(file, status, left.emplace_back(id));
+  }
+  return left;
+}
+
+/// Every disk may also be from before an id was given to another machine. Nodes are asked at the cluster
+/// file's address. One that answers there with a catalog may be the former machine, named by an old file.
 void take_new_addresses(const ClusterFile& file, const ClusterStatus& status, Catalog& rebuilt) {
   for (Member listed : file.nodes) {
     const auto member = rebuilt.members.find(listed.id);
@@ -286,12 +303,15 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
 }  // namespace
 
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
-                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base) {
+                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base,
+                            const std::set<NodeId>& named_gone) {
   refuse_other_nodes_answers(unknown);
   std::map<NodeId, Answer<NodeStatus>> arrived = unknown;
   std::erase_if(arrived, [](const auto& answer) { return !answer.second.reply; });
   status.nodes.insert(arrived.begin(), arrived.end());
-  const std::map<NodeId, NodeId> successors = replacements(file, status);
+  const std::map<NodeId, NodeId> successors = replacements(file, status, named_gone);
+  const std::vector<NodeId> left = members_that_left(file, status, named_gone);
+  for (const NodeId id : left) status.nodes.erase(id);
   for (const auto& [gone, successor] : successors) status.nodes.erase(gone);
   status.nodes.merge(unknown);  // A silent one may have joined since these disks were copied.
   std::map<NodeId, Catalog> copies;
@@ -325,6 +345,9 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
   take_new_addresses(file, status, rebuilt.catalog);
   check_none_is_shut_out(file, status, rebuilt.catalog);
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
+  for (const NodeId id : left) {
+    if (!successors.contains(id)) drop_machine(rebuilt, id);
+  }
   const auto expected = status.nodes | std::views::keys;
   replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
   return rebuilt;
@@ -400,9 +423,10 @@ RecoveryReport Recovery::examine() const {
   now.check_any_answers();
   RecoveryReport report;
   const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
-  if (!catalog_is_sound(now) || has_forgotten_something(now) || has_stream_on_stranger(now.catalog) ||
-      awaits_replaced_machine(cluster_.cluster(), now, unknown))
-    report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now));
+  const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
+  if (!catalog_is_sound(now) || std::ranges::any_of(gone_, is_member) || has_forgotten_something(now) ||
+      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
+    report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now), gone_);
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);
     if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);
@@ -459,7 +483,7 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
     return has_stopped_for(now, report.present, base);
   });
   const RebuiltCatalog& rebuilt =
-      report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base));
+      report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base, gone_));
   check_swaps(rebuilt, gone_);  // Other nodes may answer by now.
   cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
                               RebuildCatalog{base, rebuilt.catalog, kProgramVersion}, kRequestTimeout);
@@ -487,6 +511,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       for (auto& [id, node] : now.nodes) {  // No waiting brings absent replicas back.
         if (node.reply) node.reply->report.streams_catching_up -= node.reply->report.streams_without_quorum;
       }
+      now.unsure.clear();
       // A full disk may hold up its own node for good, but not the cluster.
       const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
       return size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=

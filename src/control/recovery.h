@@ -36,9 +36,10 @@ struct RecoveryReport {
 };
 
 /// `unknown` has the answers of the machines that only the cluster file names. Adds them to `status`, and
-/// takes out those whom they replace.
+/// takes out those whom they replace, and those that the operator has `named_gone`.
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
-                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
+                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base,
+                            const std::set<NodeId>& named_gone = {});
 
 /// Throws `Error` if another machine would take the place of a member that isn't in `gone`. A
 /// removed machine that was wiped, and that an old cluster file names, looks just like a successor.

@@ -1,6 +1,7 @@
 #include "control/status_json.h"
 
 #include "control/certificate_facts.h"
+#include "control/promise.h"
 
 namespace seamgrid {
 namespace {
@@ -148,7 +149,7 @@ Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
   const std::vector<StreamStatus> streams = status.streams();
   Json result = {{"cluster", cluster.name},
                  {"cluster_version", status.catalog.version},
-                 {"promise", describe_promise(cluster, status.catalog)},
+                 {"promise", describe_promise(cluster, status)},
                  {"acknowledged", status.acknowledged()},
                  {"nodes", Json::array()},
                  {"users", users_json(cluster, status.catalog, streams)},

@@ -239,9 +239,11 @@ class Node::State final : roundlog::Host {
   void on_catalog(const std::vector<StreamId>& changed) {
     const Catalog& catalog = control_.catalog();
     if (has_left()) sessions_.clear();
+    std::map<NodeId, Member> members = control_.later_members();
+    members.insert(catalog.members.begin(), catalog.members.end());
+    if (members != peers_members_) peers_.set_members(peers_members_ = std::move(members));
     if (catalog.members != members_) {
       members_ = catalog.members;
-      peers_.set_members(members_);
       pool_->borrow_from(peers_.lenders(neighbours_of(options_.id, members_, options_.cluster.replicas)));
       for_sessions(&Session::on_members_changed);
     }
@@ -285,6 +287,9 @@ class Node::State final : roundlog::Host {
     roundlog::ClusterInfo info = cluster_info_of(control_.catalog(), options_.id, options_.cluster.replicas);
     for (const NodeId candidate : replacer_.candidates()) {
       if (!roundlog::contains(info.members, candidate)) info.members.push_back(candidate);
+    }
+    for (const auto& [id, member] : control_.later_members()) {
+      if (!roundlog::contains(info.members, id)) info.members.push_back(id);
     }
     info.owns_unnamed_journal = control_.owns_unnamed_journal();
     info.recovered_until = control_.catalog().lineage.base;
@@ -471,7 +476,9 @@ class Node::State final : roundlog::Host {
     streams_.add_to(report, ids);
     for (StreamReport& stream : std::span(report.streams).subspan(first)) {
       const auto [taken, committed, saved] = log_.entry_counts(stream.id);
-      stream.log = {taken, committed, saved};
+      const std::optional<roundlog::StreamView> view = log_.view(stream.id);
+      stream.log = {taken, committed, saved, view && !view->catching_up,
+                    log_.cursor(stream.id).progress.position.round};
     }
   }
 
@@ -546,6 +553,7 @@ class Node::State final : roundlog::Host {
   bool saved_as_new_ = false;
   std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
   std::map<std::string, User> users_;
+  std::map<NodeId, Member> peers_members_;
   bool refreshing_ = false;
   bool refresh_wanted_ = false;  // Since the refresh under way began.
   bool catalog_was_current_ = false;

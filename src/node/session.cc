@@ -289,7 +289,8 @@ void Session::on_members_changed() {
 }
 
 bool Session::is_member() const {
-  const std::map<NodeId, Member>& members = parts_.control.catalog().members;
+  const std::map<NodeId, Member>& later = parts_.control.later_members();
+  const std::map<NodeId, Member>& members = later.contains(*peer_) ? later : parts_.control.catalog().members;
   const auto member = members.find(*peer_);
   return member != members.end() && (!peer_address_ || peer_address_ == member->second.address());
 }
@@ -461,8 +462,10 @@ void Session::handle(const roundlog::PeerMessage& message) {
   if (!peer_) throw Error("only a node may send a node's messages");
   // A node that has just joined may be unknown here for a moment, and one that was removed has no say.
   if (is_member()) return parts_.log.receive_from_peer(*peer_, message);
-  if (const auto* hello = std::get_if<roundlog::Hello>(&message))
+  if (const auto* hello = std::get_if<roundlog::Hello>(&message)) {
     parts_.log.receive_from_stranger(*peer_, *hello);
+    if (peer_address_) parts_.control.note_caller(member_at(*peer_, *peer_address_));
+  }
 }
 
 }  // namespace seamgrid

@@ -148,15 +148,20 @@ void Cluster::move_streams(const CatalogChange& cause) {
   });
 }
 
-NodeId Cluster::add_machine(std::optional<NodeId> replaces, const std::string& rack) {
+NodeId Cluster::register_machine(const std::string& rack) {
   const NodeId id = servers_.size();
-  world.count(replaces ? "machine replaced" : "machine added");
-  Server& added = servers_.emplace_back(*this, id);
+  servers_.emplace_back(*this, id);
   Member listed = member(id);
   listed.rack = rack;
   change(RegisterNode{listed});
   file.nodes.push_back(listed);
-  added.start();
+  return id;
+}
+
+NodeId Cluster::add_machine(std::optional<NodeId> replaces, const std::string& rack) {
+  world.count(replaces ? "machine replaced" : "machine added");
+  const NodeId id = register_machine(rack);
+  server(id).start();
   await(kSettleLimit, "a new node to catch up", [&] { return problem_of(id).empty(); });
   move_streams(AdmitNode{id, replaces});
   if (replaces) remove_machine(*replaces);

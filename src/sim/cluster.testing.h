@@ -51,6 +51,8 @@ class Cluster {
 
   /// Asks one node after another until the change is made. Returns the catalog that results.
   Catalog change(const CatalogChange& change);
+  /// The first step of `add_machine`. The new node isn't started.
+  NodeId register_machine(const std::string& rack = {});
   /// As `seamgrid machine add` and `replace` do. Returns the new node.
   NodeId add_machine(std::optional<NodeId> replaces = {}, const std::string& rack = {});
   /// As `seamgrid machine remove` does. It is then switched off.

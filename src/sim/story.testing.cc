@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/promise.h"
 #include "sim/audit.testing.h"
 #include "sim/faults.testing.h"
 #include "sim/job.testing.h"
@@ -133,8 +134,9 @@ class Story {
       const auto rack = racks.extract(std::next(racks.begin(), world_.below(racks.size())));
       std::ranges::copy(rack.mapped(), std::back_inserter(lost));
     }
-    // Jobs need a majority of all nodes. So large a rack may also have to hold most copies or voters.
-    return 2 * lost.size() < cluster.file.nodes.size() ? lost : std::vector<NodeId>();
+    // A rack may have so many of the machines that it must hold a majority of the copies or voters.
+    const size_t others = cluster.file.nodes.size() - lost.size();
+    return others >= majority_of(kMaxVoters) ? lost : std::vector<NodeId>();
   }
 
   void watch_for_livelock() {
@@ -240,8 +242,14 @@ class Story {
   }
 
   void suffer_lasting_faults() {
+    bool job_may_wait =
+        false;  // Only without a majority of the nodes, and if `status` has said that it might.
     if (const std::vector<NodeId> lost = racks_to_lose(); !lost.empty() && world_.chance(0.6)) {
       world_.count("racks lost for good");
+      std::set<std::string> racks;
+      for (const NodeId id : lost) racks.insert(cluster.file.node(id).rack);
+      job_may_wait = 2 * lost.size() >= cluster.file.nodes.size() &&
+                     racks.size() > racks_to_spare(cluster.file, cluster.status()).members;
       for (const NodeId id : lost) cluster.server(id).lose_power();
     } else {
       faults_.strike_for_good();
@@ -254,6 +262,7 @@ class Story {
     await_progress("from a healthy majority");
     for (Stream* stream : streams_in(Stage::kOpening, Stage::kRunning)) stream->closing |= world_.chance(0.8);
     await_progress("from a healthy majority, in closing");
+    if (job_may_wait) faults_.heal();
     cluster.await(kJobLimit, "a healthy majority to finish the job", [this] { return job_.is_over(); });
     faults_.heal();
     settle();

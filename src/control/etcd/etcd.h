@@ -77,6 +77,8 @@ class Etcd {
 /// This node's etcd, and its data.
 class EtcdServer {
  public:
+  static constexpr std::string_view kNoReason = "it was killed, or gave no reason";
+
   virtual ~EtcdServer() = default;
 
   // The first two need that there is no data.
@@ -93,6 +95,8 @@ class EtcdServer {
 
   virtual bool running() = 0;
   virtual bool has_data() const = 0;
+  /// It runs, and did before the last `refuse`. Any thread may call it.
+  virtual bool may_have_refused_callers() const { return false; }
   /// Durably notes beside the data, if there is any, that the catalog's copy is about to be saved at this
   /// revision. Any thread may call it.
   /// From now on, neither it nor its node lets in the certificates with these serial numbers.

@@ -15,6 +15,10 @@ constexpr uint32_t kMostDeference = 3;
 
 size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), kMaxVoters); }
 
+/// A machine that has yet to start mustn't count as a failure. But only disks that may be old say that it
+/// never did, so just one is excused: a majority of the rest is still no minority of all.
+size_t counted_nodes(const Observation& seen) { return seen.nodes.size() - (seen.awaits_newcomer ? 1 : 0); }
+
 size_t voters(const Observation& seen) {
   return std::ranges::count(*seen.membership, false, &RaftMember::learner);
 }
@@ -178,7 +182,7 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   if (const std::optional<NodeId> first = founder(seen))
     return {self_ == *first ? Kind::kFound : Kind::kWait};
 
-  const size_t majority = majority_of(seen.nodes.size());
+  const size_t majority = majority_of(counted_nodes(seen));
   if (count_answers(seen, &EtcdReport::serving) != 0 ||
       count_answers(seen, &EtcdReport::lost_quorum) < majority) {
     all_lost_since_.reset();
@@ -219,7 +223,7 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
 // has every write that any of them has. With more, that disk and a lagging one could outvote the only current
 // one.
 bool MembershipRules::among_freshest(const Observation& seen) const {
-  const size_t quorum = majority_of(wanted_voters(seen));
+  const size_t quorum = majority_of(std::min(counted_nodes(seen), kMaxVoters));
   if (count_answers(seen, can_vote) < quorum) return false;
   const uint64_t revision = seen.answers.at(self_).revision;
   const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
@@ -237,7 +241,7 @@ MembershipAction MembershipRules::as_stopped_member(const Observation& seen, con
   if (!own.learner && can_vote(seen.answers.at(self_)) && seen.store != StoreCheck::kDamaged) {
     const size_t compared = std::ranges::count_if(
         seen.answers | std::views::keys, [&](NodeId peer) { return has_compared(seen, self_, peer); });
-    if (compared >= majority_of(seen.nodes.size())) return {Kind::kRestart};
+    if (compared >= majority_of(counted_nodes(seen))) return {Kind::kRestart};
     if (idle_for(seen, own) < kStuckAfter) return {Kind::kWait};
   }
   if (own.learner) return {Kind::kRemove, own.id};

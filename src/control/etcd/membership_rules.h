@@ -33,6 +33,8 @@ struct Observation {
   StoreCheck store = StoreCheck::kPending;
   std::set<NodeId> strangers;  ///< Those of `nodes` that this disk never knew.
   Topology topology;
+  bool awaits_newcomer =
+      false;  ///< One of `nodes` is silent, and as far as anyone knows has only been registered.
 };
 
 /// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.

@@ -36,6 +36,9 @@ struct MembershipPolicy {
   /// After this, the freshest having failed to make a quorum, every node with usable data resumes.
   static constexpr Duration kResumeAllAfter = Ms(10'000);
   static_assert(kArrivalGrace < kResumeAllAfter);
+  /// A node founds no cluster this soon after an unknown machine's heartbeat. With credentials, it also
+  /// listens for so long at its start, since its machine's cluster file may be from before the others came.
+  static constexpr Duration kQuietBeforeFounding = Ms(2000);
   /// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of
   /// membership.
   static constexpr Duration kStartSpacing = Ms(2000);

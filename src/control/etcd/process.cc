@@ -20,6 +20,7 @@ namespace seamgrid {
 namespace {
 
 constexpr const char* kMark = "seamgrid-revision";
+constexpr uintmax_t kRoomForLog = 1 << 20;
 constexpr EtcdVersion kOldestEtcd = 304;  // The first that has learners.
 
 std::string url(const std::string& host, uint16_t port, const TlsIdentity& tls) {
@@ -53,7 +54,7 @@ std::string cause_in(const Path& log) {
       cause = line;
     }
   }
-  return cause.empty() ? "it was killed, or gave no reason" : cause;
+  return cause.empty() ? std::string(EtcdServer::kNoReason) : cause;
 }
 
 }  // namespace
@@ -94,6 +95,7 @@ void EtcdProcess::refuse(const std::vector<std::string>& serials) {
   if (!tls_.enabled()) return;
   refuse_certificates(serials);
   revoked_.overwrite(revocation_list(tls_, serials));
+  has_refused_since_start_ = true;
 }
 
 std::string EtcdProcess::alone() const {
@@ -166,6 +168,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
   std::filesystem::remove(log_);
   // etcd would also obey ETCD_* and proxy variables. By default Go lets the heap double between collections.
   const std::vector<std::string> environment = {"GOMAXPROCS=1", "GOGC=25"};
+  has_refused_since_start_ = false;
   pid_ = spawn({.program = program_.path,
                 .arguments = arguments,
                 .environment = environment,
@@ -209,7 +212,10 @@ void EtcdProcess::set_aside() { rename_data(Path(data_).replace_extension("aside
 
 bool EtcdProcess::running() {
   if (pid_ != 0 && reap(WNOHANG)) {
-    failure_ = cause_in(log_);
+    // Its log is on the same disk, and so may lack the cause.
+    std::error_code unknown;
+    const bool is_full = std::filesystem::space(data_.parent_path(), unknown).available < kRoomForLog;
+    failure_ = is_full ? "no space left on device" : cause_in(log_);
     spdlog::warn("etcd ended: {}", failure_);
   }
   return pid_ != 0;

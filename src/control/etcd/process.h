@@ -39,6 +39,7 @@ class EtcdProcess final : public EtcdServer {
 
   // Any thread may call these.
   bool has_data() const override;
+  bool may_have_refused_callers() const override { return pid_ != 0 && has_refused_since_start_; }
   double cpu_seconds() const override;
   void mark_data(uint64_t revision) override;
   void check_mark(uint64_t saved_revision) override;
@@ -62,6 +63,7 @@ class EtcdProcess final : public EtcdServer {
   std::mutex data_mutex_;  ///< Held while the data is marked or moved.
   std::atomic<bool> data_is_behind_ = false;
   std::atomic<pid_t> pid_ = 0;  ///< 0 unless there is a child to reap.
+  std::atomic<bool> has_refused_since_start_ = false;
   std::atomic<double> ended_cpu_seconds_ = 0;
 };
 

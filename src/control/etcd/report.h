@@ -13,6 +13,11 @@ constexpr size_t kMaxVoters = 5;
 
 constexpr size_t majority_of(size_t count) { return count / 2 + 1; }
 
+/// Whether the others are a quorum meanwhile, or never could be.
+constexpr bool can_restart_a_voter(size_t serving, size_t voters) {
+  return serving > majority_of(voters) || serving == voters;
+}
+
 /// Major and minor: 305 is 3.5. 0 is unknown.
 using EtcdVersion = uint32_t;
 
@@ -66,9 +71,11 @@ struct EtcdReport {
   std::string certificate;
   /// The voters that weren't serving when it last looked.
   std::vector<NodeId> missed_voters;
+  /// A machine's certificate was revoked while its etcd ran, and that has yet to serve again after a restart.
+  bool awaits_restart = false;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance, shut_out, certificate, missed_voters)
+            is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart)
 };
 
 }  // namespace seamgrid

@@ -37,6 +37,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       newest_base_(copy.head().lineage.base),
       endpoint_turn_(self),
       data_base_(newest_base_) {
+  if (!cluster_.credentials.empty()) next_founding_ = host_.now() + Policy::kQuietBeforeFounding;
   server_.check_mark(copy.revision());
   view_.set({.report = own_report()});
 }
@@ -44,6 +45,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
 EtcdSupervisor::View EtcdSupervisor::view() const {
   View view = view_.get();
   view.report.revision = copy_.revision();
+  view.report.awaits_restart = server_.may_have_refused_callers() || is_restarting_;
   if (host_.now() - view.seen_at > Policy::kViewLifetime) {
     view.report.lost_quorum = view.report.serving = view.settled = false;
   }
@@ -58,6 +60,7 @@ Duration EtcdSupervisor::step() {
     if (const std::shared_ptr<const Catalog> catalog = to_restore_.get()) continue_restoring(*catalog);
     look();
     if (halted_) return Policy::kSpareRest;
+    tell_later_members();
     if (quorum_) endpoint_.set(quorum_->endpoint);  // Deciding may wait for a node that is away.
     keep_etcd_up();
     action = decide();
@@ -140,13 +143,18 @@ bool EtcdSupervisor::is_at_rest() {
 }
 
 // Only a node's neighbours remember its disk. They speak for the other members, once it has heard enough of
-// them to meet every majority.
+// them to meet every majority. Drained ones hold no streams, and may be off. One that this disk takes for new
+// may have served since, so it counts.
 std::vector<NodeId> EtcdSupervisor::nodes_compared_with(const Catalog& own) const {
   std::vector<NodeId> compared = disk_.compared_with;
   if (own.revision == 0) return compared;
   const std::vector<NodeId> neighbours = Cells(own, cluster_.replicas).neighbours_of(self_.id);
   const auto is_compared = [&](NodeId id) { return id == self_.id || std::ranges::count(compared, id) != 0; };
-  if (server_.has_data() && 2 * size_t(std::ranges::count_if(neighbours, is_compared)) < neighbours.size())
+  std::vector<NodeId> at_work = neighbours;
+  std::erase_if(at_work, [&](NodeId id) {
+    return id != self_.id && own.members.at(id).draining && !own.members.at(id).is_new;
+  });
+  if (server_.has_data() && 2 * size_t(std::ranges::count_if(at_work, is_compared)) < at_work.size())
     return compared;
   for (const NodeId id : own.members | std::views::keys) {
     if (!std::ranges::binary_search(neighbours, id) && !is_compared(id)) compared.push_back(id);
@@ -219,6 +227,9 @@ MembershipAction EtcdSupervisor::decide() {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
   }
   seen.answers[self_.id] = own_report();
+  seen.awaits_newcomer = std::ranges::any_of(nodes_ | std::views::values, [&](const Member& node) {
+    return node.is_new && node.draining && !seen.answers.contains(node.id);
+  });
   if (quorum_ && quorum_->head.lineage.base >= newest_base_) seen.membership = quorum_->membership;
   seen.now = host_.now();
   return rules_.decide(seen);
@@ -272,7 +283,9 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
   has_lost_quorum_ = report.lost_quorum;
   view.seen_at = host_.now();
   unsettled_since_ = view.settled ? std::nullopt : std::optional(unsettled_since_.value_or(view.seen_at));
+  const bool has_restarted = view.settled || (!report.running && !starting_);
   view_.set(std::move(view));
+  if (has_restarted) is_restarting_ = false;
 }
 
 // A member saves how much of its log is committed only with its next write, so without one it would restart

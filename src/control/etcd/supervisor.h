@@ -37,6 +37,10 @@ class EtcdSupervisor {
     };
     /// The others reach another machine at this node's address. The node must end.
     std::function<void(const std::string& reason)> on_twin;
+    /// See `ControlPlane::later_members`.
+    std::function<void(const std::map<NodeId, Member>&)> on_later_members = [](const auto&) {};
+    /// The unknown machines whose heartbeats have come since the last call.
+    std::function<std::map<NodeId, Member>()> take_callers = [] { return std::map<NodeId, Member>(); };
   };
 
   struct View {
@@ -75,8 +79,9 @@ class EtcdSupervisor {
       "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
 
   /// Such a failure says nothing against etcd's data, which may be needed for a quorum once there is room.
+  /// Past a quota, etcd can't even log its reason.
   bool is_lack_of_room(const std::string& failure) {
-    return failure.find("no space left on device") != std::string::npos ||
+    return failure == EtcdServer::kNoReason || failure.find("no space left on device") != std::string::npos ||
            failure.find("disk quota exceeded") != std::string::npos;
   }
 
@@ -95,6 +100,8 @@ class EtcdSupervisor {
   bool may_stand_by() const;
   void look();
   void survey();
+  void ask_callers();
+  void tell_later_members();
   /// `last_head` is what that node said before. If nothing was written since, its members are reused.
   bool read_quorum(const Member& node, const Catalog* last_head = nullptr);
   bool accept(const Member& node, const Catalog& own, const Catalog& head);
@@ -111,6 +118,7 @@ class EtcdSupervisor {
   bool save_membership();
   void act(const MembershipAction& action);
   void raise_version();
+  void restart_in_turn();
   void begin_start(bool from_data);
   void displace(uint64_t voter);
   void continue_restoring(const Catalog& catalog);
@@ -125,6 +133,7 @@ class EtcdSupervisor {
   const uint64_t instance_;
   Guarded<View> view_;
   std::atomic<bool> has_lost_quorum_ = true;
+  std::atomic<bool> is_restarting_ = false;  ///< By `restart_in_turn`.
   Guarded<std::optional<Member>> endpoint_;
   Guarded<std::optional<NodeId>> suspect_;
   std::atomic<uint64_t> ordered_base_ = 0;
@@ -141,8 +150,9 @@ class EtcdSupervisor {
   // The cluster, as best known.
   std::map<NodeId, Member> nodes_;
   uint64_t nodes_revision_ = 0;
-  std::set<NodeId> strangers_;  ///< Emptied by the first quorum.
-  uint64_t newest_base_ = 0;    ///< Invariant: at least `data_base_`.
+  std::map<NodeId, Member> later_members_;  ///< As the host was last told.
+  std::set<NodeId> strangers_;              ///< Emptied by the first quorum.
+  uint64_t newest_base_ = 0;                ///< Invariant: at least `data_base_`.
   std::optional<Time> last_quorum_;
   std::optional<Time> unsettled_since_;
   std::optional<Time> restless_since_;  ///< Since when it hasn't been at rest.
@@ -160,6 +170,7 @@ class EtcdSupervisor {
   bool founding_ = false;     ///< It was started as a new cluster's first member, and hasn't served.
   uint32_t failed_starts_ = 0;
   Time next_start_;
+  Time next_founding_;
   Time next_restart_;  ///< From its data.
   Time unusable_until_;
   StoreCheck store_ = StoreCheck::kPending;

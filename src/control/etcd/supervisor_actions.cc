@@ -26,6 +26,26 @@ void EtcdSupervisor::raise_version() {
   if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
 }
 
+// etcd checks a certificate only when a connection opens. Voters go in order of id.
+void EtcdSupervisor::restart_in_turn() {
+  survey();
+  size_t serving = 1;
+  for (const auto& [id, report] : *answers_) {
+    if (!voters_.contains(id)) continue;
+    if (report.awaits_restart && (id < self_.id || !report.serving)) return;
+    serving += report.serving ? 1 : 0;
+  }
+  if (halted_ || !can_restart_a_voter(serving, quorum_->membership.size())) return;
+  spdlog::info("etcd: restarting, to close a removed machine's connections");
+  is_restarting_ = true;
+  quorum_.reset();
+  last_quorum_ = host_.now();
+  publish({Kind::kWait});
+  server_.stop();
+  begin_start(/*from_data=*/true);
+  server_.restart();
+}
+
 void EtcdSupervisor::begin_start(bool from_data) {
   starting_ = true;
   learning_ = founding_ = false;
@@ -44,6 +64,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {
         raise_version();
+        if (server_.may_have_refused_callers()) restart_in_turn();
       } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
                  majority_of(std::min(nodes_.size(), kMaxVoters))) {
         ClusterVersion version = kProgramVersion;
@@ -55,7 +76,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kFail:
       break;
     case Kind::kFound:
-      if (host_.now() < next_start_) break;
+      if (host_.now() < std::max(next_start_, next_founding_)) break;
       spdlog::info("etcd: founding a new cluster");
       begin_start(/*from_data=*/false);
       founding_ = true;

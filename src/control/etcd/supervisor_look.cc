@@ -29,6 +29,8 @@ bool EtcdSupervisor::may_stand_by() const {
 }
 
 void EtcdSupervisor::look() {
+  ask_callers();
+  if (halted_) return;
   disk_ = host_.disk_age();
   standing_by_ = may_stand_by();
   answers_.reset();
@@ -110,6 +112,46 @@ void EtcdSupervisor::survey() {
   std::erase_if(*answers_, [&](const auto& answer) {
     return !nodes_.contains(answer.first) && !cluster_.members().contains(answer.first);
   });
+}
+
+// Every machine that this node knows of may have been replaced, or its file may be from before the cluster
+// grew. The callers only tell it who the members are.
+void EtcdSupervisor::ask_callers() {
+  const std::map<NodeId, Member> callers = host_.take_callers();
+  if (callers.empty()) return;
+  const uint64_t identity = copy_.head().identity;
+  for (const auto& [id, report] : host_.survey(callers)) {
+    if (report.identity == 0 || !report.members.contains(self_.id) ||
+        is_listed_elsewhere(self_, report.members))
+      continue;
+    const bool is_own = identity == 0 ? !server_.has_data() : identity == report.identity;
+    if (is_own && !quorum_ && report.revision > nodes_revision_) {
+      nodes_ = report.members;
+      nodes_revision_ = report.revision;
+    } else if (identity != 0 && !is_own && quorum_ && report.serving &&
+               2 * nodes_.size() < report.members.size()) {
+      server_.stop();
+      halted_ = true;
+      return host_.on_twin(
+          fmt::format("this node has founded a cluster of its own, but node {} counts it in a larger one; "
+                      "start it with the "
+                      "present cluster file, which sets aside what it has saved since",
+                      id));
+    }
+  }
+  next_founding_ = host_.now() + Policy::kQuietBeforeFounding;
+}
+
+void EtcdSupervisor::tell_later_members() {
+  std::map<NodeId, Member> later;
+  copy_.read([&](const IndexedCatalog& own) {
+    if (nodes_revision_ <= own->revision) return;
+    for (const auto& [id, node] : nodes_) {
+      if (id != self_.id && (!own->members.contains(id) || is_listed_elsewhere(node, own->members)))
+        later[id] = node;
+    }
+  });
+  if (std::exchange(later_members_, later) != later) host_.on_later_members(later);
 }
 
 bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {

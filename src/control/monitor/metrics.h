@@ -5,6 +5,6 @@
 namespace seamgrid {
 
 /// One node's figures, in Prometheus's text format.
-std::string metrics_text(const NodeStatus& node);
+std::string metrics_text(const NodeStatus& node, bool lacks_entries);
 
 }  // namespace seamgrid

@@ -34,6 +34,7 @@ nlohmann::ordered_json without_names(nlohmann::ordered_json status, const std::s
 PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& access,
                        std::function<NodeStatus()> own_status, std::function<nlohmann::ordered_json()> jobs)
     : cluster_(std::move(cluster)),
+      self_(self),
       access_(access),
       client_(cluster_, node_identity(cluster_, self)),
       own_status_(std::move(own_status)),
@@ -63,11 +64,12 @@ HttpReply PageServer::answer(const HttpRequest& request) {
     return {200, json_text(recent_status(with_names)), "application/json; charset=utf-8"};
   if (path != "/metrics") return {.status = 404};
   NodeStatus status = own_status_();
+  const bool is_behind = lacks_entries(cluster_, self_, status, client_, 2s);
   if (!with_names) {
     status.report.streams.clear();
     status.paces.clear();
   }
-  return {200, metrics_text(status), "text/plain; version=0.0.4; charset=utf-8"};
+  return {200, metrics_text(status, is_behind), "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 nlohmann::ordered_json PageServer::recent_status(bool with_names, const std::string& key) {

@@ -23,6 +23,7 @@ class PageServer {
   nlohmann::ordered_json recent_status(bool with_names, const std::string& key = {});
 
   const ClusterFile cluster_;
+  const NodeId self_;
   const LocalAccess access_;
   const ControlClient client_;
   const std::function<NodeStatus()> own_status_;

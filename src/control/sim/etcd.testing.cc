@@ -163,7 +163,12 @@ void EtcdNetwork::lead(EtcdHost& leader, size_t percent_replicated) {
     return !member.learner && (*leader.matched)[member.id] == data.log.size();
   };
   if (size_t(std::ranges::count_if(data.store.members | std::views::values, has_all)) >= quorum_of(leader)) {
+    std::vector<EtcdHost*> followers = reachable_voters(leader);
+    std::erase_if(followers, [&](EtcdHost* host) { return host == &leader || !has_all({host->data->id}); });
     apply_up_to(leader, data.log.size());
+    if (leader.running) return;
+    // A leader that has removed itself runs for a second more, in which the others hear of that.
+    for (EtcdHost* const follower : followers) apply_up_to(*follower, data.applied);
   }
 }
 

@@ -34,6 +34,15 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
   }
 }
 
+TEST_F(CatalogSimulation, RecoveryKeepsOrNamesTheStreamsOfBothHistories) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 12); ++seed) {
+    Outcome outcome = simulate_fork(seed);
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    EXPECT_GT(outcome.counters["stream kept"], 0) << "seed " << seed;
+  }
+}
+
 class PlantedBug : public CatalogSimulation, public testing::WithParamInterface<Bug> {};
 
 TEST_P(PlantedBug, IsFound) {

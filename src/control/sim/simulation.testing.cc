@@ -68,6 +68,7 @@ class Story {
   }
 
   void lose_a_majority();
+  void fork_by_a_restore();
 
   std::map<std::string, uint64_t> counters() const { return world_.counters; }
 
@@ -448,6 +449,59 @@ void Story::lose_a_majority() {
   if (!wait_until(40s, [&] { return all_healthy(); })) recover();
 }
 
+// Either history may be short or long, and busy or idle. Whatever was in service in one must be kept or
+// named.
+void Story::fork_by_a_restore() {
+  within_promise_ = false;
+  const auto run_on = [&](const std::vector<NodeId>& running) {
+    const bool busy = dice_.percent(50);
+    for (size_t starts = dice_.percent(30) ? Lineage::kTermsOfEarlierReleases + 2 : 1; starts != 0;
+         --starts) {
+      for (const NodeId id : running) world_.crash(id);
+      for (const NodeId id : running) world_.start(id);
+      const auto is_healthy = [&](NodeId id) { return world_.running.at(id)->healthy(); };
+      for (const Time end = world_.now + kSettleLimit; !std::ranges::all_of(running, is_healthy);
+           pass(500ms, false)) {
+        if (world_.now > end) throw Violation{"they don't resume." + problems()};
+      }
+      pass(1s, busy);
+      pass(1s, /*busy=*/false);
+    }
+  };
+  pass(5s);
+  pass(2s, /*busy=*/false);
+  std::map<NodeId, Snapshot> backup;
+  for (const NodeId id : nodes()) backup[id] = snapshot(id);
+  DeleteStreams mistake;
+  for (const auto& [id, stream] : kept_) mistake.acknowledged[id] = 0;
+  change(mistake);
+  run_on(nodes());
+
+  witness_ = dice_.pick(nodes());
+  world_.crash(witness_);
+  std::vector<NodeId> restored = nodes();
+  std::erase(restored, witness_);
+  for (const NodeId id : restored) put_disk(id, backup.at(id));
+  run_on(restored);
+
+  std::vector<StreamRecord> in_service;
+  for (const NodeId id : {witness_, restored.front()})
+    std::ranges::copy(world_.disks.at(id).catalog.streams | std::views::values,
+                      std::back_inserter(in_service));
+  world_.start(witness_);
+  pass(10s, /*busy=*/false);
+  std::map<NodeId, Catalog> copies;
+  for (const auto& [id, process] : world_.running) copies[id] = process->catalog();
+  const RebuiltCatalog rebuilt = rebuild_catalog(copies, recovery_base(0));
+  for (const StreamRecord& stream : in_service) {
+    const StreamRecord* const kept = rebuilt.catalog.stream(stream.id);
+    const bool is_kept = kept != nullptr && kept->token == stream.token;
+    if (!is_kept && std::ranges::count(rebuilt.left_out, stream.token, &StreamRecord::token) == 0)
+      throw Violation{fmt::format("stream {} is neither kept nor named", stream.id)};
+    world_.count(is_kept ? "stream kept" : "stream named");
+  }
+}
+
 // As `Recovery` does it.
 void Story::recover() {
   const auto report = [&](NodeId id) { return world_.running.at(id)->supervisor.view().report; };
@@ -488,6 +542,17 @@ Outcome simulate(uint64_t seed, Bug bug) {
     story.found();
     story.suffer_a_minoritys_faults();
     if (seed % 5 < 2) story.lose_a_majority();
+  } catch (const Violation& violation) {
+    return {violation.what, story.counters()};
+  }
+  return {"", story.counters()};
+}
+
+Outcome simulate_fork(uint64_t seed) {
+  Story story(seed, seed % 3 == 0 ? 5 : 3, Bug::kNone);
+  try {
+    story.found();
+    story.fork_by_a_restore();
   } catch (const Violation& violation) {
     return {violation.what, story.counters()};
   }

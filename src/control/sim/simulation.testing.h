@@ -13,5 +13,7 @@ struct Outcome {
 /// empty, foreign or damaged disks, and are added and replaced. Then a majority must serve by itself, and
 /// then all. Some stories go on to lose a majority's disks, and recover.
 Outcome simulate(uint64_t seed, Bug bug = Bug::kNone);
+/// All nodes but one go on from a backup, and the two histories are then merged.
+Outcome simulate_fork(uint64_t seed);
 
 }  // namespace seamgrid::sim

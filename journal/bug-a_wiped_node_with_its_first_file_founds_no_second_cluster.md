@@ -1,0 +1,15 @@
+# A wiped node with its first cluster file founded a second cluster
+
+**Found by:** a model that wrote none of the code, testing the operator's tools.
+
+**How it showed, and why:** A cluster had grown from one node to three. The first lost its disk, and started with the file that listed only itself. Clients with the present file reached it, found empty streams, and had rounds acknowledged that were
+later set aside. Founding went by the file alone, though the other two were sending heartbeats.
+
+**Fix:** A node asks each unknown machine whose heartbeats come. If it is empty and that one lists it, it takes those members and joins. It founds nothing within 2 s of such a heartbeat, nor, with credentials, of its own start.
+If the others were away, and it has founded, it ends with an error once a larger cluster that lists it serves.
+
+**Not chosen:** Listening without credentials too. Those clusters are on one machine, with one file, and every local sweep would start later.
+
+**Test:** `test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster`.
+
+**Cost:** A new cluster with credentials starts 2 s later. While all the others are away, such a node can't be told from a new cluster, and what it acknowledges then is set aside.
