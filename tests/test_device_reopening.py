@@ -357,3 +357,19 @@ def test_a_soft_stream_refuses_gaps_and_keeps_its_device(cluster_file: Path) -> 
             client.open_consumer(name, gaps=True)
         device.append_measurements(np.zeros(33, bool), flip_probabilities=np.full(33, 0.01))
         assert device.read(TIMEOUT).completes_shot
+
+
+@pytest.mark.parametrize(("old", "new"), [("M 0", "M 2"), ("INCLUDE(70)", "INCLUDE(69)")])
+def test_an_edited_program_reads_nothing_that_the_last_one_left(
+    cluster_file: Path, old: str, new: str
+) -> None:
+    (blocks, program), client, name = two_codes(), seamgrid.Cluster(cluster_file), uuid.uuid4().hex
+    other = stim.Circuit(str(blocks["other"]).replace(old, new))
+    edited = seamgrid.Program(blocks | {"other": other}, after=AFTER, core=3)
+    with client.open_program(name, program) as run:
+        append(run, blocks, "start", "idle", "left", "other", "back", "idle", "end")
+    with pytest.raises(seamgrid.Error, match="a program with other blocks or observables"):
+        client.open_program(name, edited)
+    with client.open_program(name, program) as run:
+        wait_until(lambda: run.read(TIMEOUT).completes_shot)
+    assert answer(client.open_program(name, edited), 0) == "no block"

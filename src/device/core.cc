@@ -53,6 +53,15 @@ void Core::resume(const Past& past) {
   if (read_until_.round_in_shot != 0 || !past.cursor.state.empty())
     saved_ = unpack_record<SavedState>(past.cursor.state);
   saved_.failed |= saved_.format != interpreter_->format() && interpreter_->outdates_earlier_states();
+  const uint64_t fingerprint = interpreter_->fingerprint();
+  const auto is_others = [&](uint64_t saved) { return saved != 0 && saved != fingerprint; };
+  constexpr const char* kOthers =
+      "its unread rounds are of a program with other blocks or observables. Read them with that one first";
+  if (is_others(saved_.fingerprint)) {
+    if (read_until_.round_in_shot != 0) throw Error(kOthers);
+    saved_.interpreter.clear();
+  }
+  saved_.fingerprint = fingerprint;
   saved_.format = interpreter_->format();
   interpreter_->start_shot();
   if (read_until_.round_in_shot == 0) saved_.failed = false;
@@ -65,6 +74,7 @@ void Core::resume(const Past& past) {
   for (const Blob& bytes : past.notes) {
     Note note = unpack_record<Note>(bytes.view());
     if (note.first > last.end) break;
+    if (note.end > read_until_.round && is_others(note.fingerprint)) throw Error(kOthers);
     for (Reading& reading : note.readings) {
       interpreter_->check(reading);
       if (reading.round >= read_until_.round) readings.push_back(std::move(reading));
@@ -74,7 +84,7 @@ void Core::resume(const Past& past) {
   if (last.end != end.round) throw Error("its unread rounds from {} on aren't a device's", last.end);
   if (end.round_in_shot != 0) converter_->restore(last.converter, *last_batch);
   for (const Reading& reading : readings) converter_->recall(reading);
-  outbox_.emplace(*line_, *converter_, model_->windowing(), std::move(readings));
+  outbox_.emplace(*line_, *converter_, model_->windowing(), fingerprint, std::move(readings));
 }
 
 Core::~Core() {

@@ -22,6 +22,8 @@ class Interpreter {
   virtual uint32_t format() const { return kFormat; }
   /// Whether a state of an earlier format lacks flips of its shot, which can then give no answers.
   virtual bool outdates_earlier_states() const { return false; }
+  /// Differs for two of one model that would make other outcomes of the same readings, or the same state.
+  virtual uint64_t fingerprint() const { return 0; }
   /// Throws `Error` if the state is malformed.
   virtual void restore(ByteView state) = 0;
 };

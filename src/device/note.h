@@ -31,15 +31,17 @@ struct Note {
   Round end = 0;
   std::vector<Reading> readings;  ///< Of those rounds.
   Bytes converter;                ///< Its state after them, unless a shot ends there.
-  SG_FIELDS(format, first, end, readings, converter)
+  uint64_t fingerprint = 0;       ///< The interpreter's. c689fd7a wrote none.
+  SG_FIELDS(format, first, end, readings, converter, fingerprint)
 };
 
 struct SavedState {
   uint32_t format = 0;
   Bytes user;
   bool failed = false;
-  Bytes interpreter;  ///< Its state. Between shots it may be left out.
-  SG_FIELDS(format, user, failed, interpreter)
+  Bytes interpreter;         ///< Its state. Between shots it may be left out.
+  uint64_t fingerprint = 0;  ///< As in `Note`.
+  SG_FIELDS(format, user, failed, interpreter, fingerprint)
 };
 
 }  // namespace seamgrid::device

@@ -15,8 +15,13 @@ constexpr Duration kLongestGathering = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, std::deque<Reading> readings)
-    : line_(line), converter_(converter), windowing_(windowing), sent_readings_(std::move(readings)) {
+Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, uint64_t fingerprint,
+               std::deque<Reading> readings)
+    : line_(line),
+      converter_(converter),
+      windowing_(windowing),
+      note_{.format = kFormat, .fingerprint = fingerprint},
+      sent_readings_(std::move(readings)) {
   rewind();
 }
 

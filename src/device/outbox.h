@@ -37,7 +37,8 @@ class Converter {
 class Outbox {
  public:
   /// `readings` are those of the stream's rounds that no update has covered.
-  Outbox(Line& line, Converter& converter, const Windowing& windowing, std::deque<Reading> readings);
+  Outbox(Line& line, Converter& converter, const Windowing& windowing, uint64_t fingerprint,
+         std::deque<Reading> readings);
 
   /// Goes on from the line's last batch, and forgets all that came after it.
   void rewind();
@@ -71,7 +72,7 @@ class Outbox {
   Position next_;
   Extent open_;  ///< Of `rounds_`. Invariant: it ends at `next_`.
   RoundLists rounds_;
-  Note note_{.format = kFormat};
+  Note note_;
   std::deque<RoundBatch> unsent_;
   bool completes_window_ = false;
   Time last_sent_;

@@ -1,5 +1,8 @@
 #include "device/program/interpreter.h"
 
+#include "base/hash.h"
+#include "base/pack.h"
+
 namespace seamgrid::device {
 namespace {
 
@@ -30,6 +33,24 @@ void ProgramInterpreter::check(const Reading& reading) const {
   if (reading.block &&
       (*reading.block >= order_.next.size() || reading.parities.size() != BlockBits().size()))
     throw Error("a note is malformed");
+}
+
+uint64_t ProgramInterpreter::fingerprint() const {
+  Bytes all;
+  for (size_t block = 0; block < order_.next.size(); block++) {
+    const std::span<const uint32_t> own = program_->frames.own_observables(block);
+    pack(std::tuple(order_.rounds[block], std::vector(own.begin(), own.end())), all);
+    for (const BlockId next : order_.next[block]) {
+      for (size_t bit = 0; bit < kMaxBlockBits; bit++) {
+        BlockBits one{};
+        flip_bit(one, bit);
+        pack(program_->frames.carry(block, next, one), all);
+      }
+    }
+  }
+  for (const Effect& effect : program_->effects.distinct) pack(std::tuple(effect.back, effect.bits), all);
+  pack(program_->effects.of_edges, all);
+  return checksum(all, program_->fingerprint);
 }
 
 void ProgramInterpreter::start_shot() {

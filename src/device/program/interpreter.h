@@ -23,6 +23,7 @@ class ProgramInterpreter final : public Interpreter {
   Bytes state() const override { return pack_progress(shot_, *program_); }
   uint32_t format() const override { return kProgramCursorFormat; }
   bool outdates_earlier_states() const override { return program_->frames.has_pauli_targets(); }
+  uint64_t fingerprint() const override;
   void restore(ByteView state) override { shot_ = unpack_progress(state, *program_); }
 
  private:
