@@ -11,6 +11,7 @@ import pytest
 import harness
 import seamgrid as sg
 from device_circuits import echoed_repetition_code, surface_code
+from test_soft_readout import unreset_repetition_code
 
 CHECKS = np.eye(24, 25, dtype=np.uint8) + np.eye(24, 25, 1, dtype=np.uint8)
 ERRORS = np.random.default_rng(1).random((500, 25)) < 0.05
@@ -88,3 +89,15 @@ def test_transposed_sweep_bits_are_refused() -> None:
     with pytest.raises(sg.Error, match="a row has 5 sweep bits, but the circuit has 3"):
         device.append_measurements(circuit.compile_sampler().sample(5), sweep_bits=np.zeros((3, 5), bool))
     assert device.position == (0, 0)
+
+
+def test_a_length_that_could_count_passes_or_rounds_is_refused(cluster_file: Path) -> None:
+    circuit, client = unreset_repetition_code(30), sg.Cluster(cluster_file)
+    with pytest.raises(sg.Error, match="holds 2 passes"):
+        sg.Device(circuit, rounds_per_shot=30)
+    with pytest.raises(sg.Error, match="holds 2 passes"):
+        client.open_producer(uuid.uuid4().hex, circuit, rounds_per_shot=100)
+    longer = unreset_repetition_code(100)
+    device = sg.Device(circuit, rounds_per_shot=sg.Model.from_stim_circuit(longer).rounds)
+    device.append_measurements(longer.compile_sampler(seed=1).sample(3))
+    assert device.position == (3, 0)

@@ -12,6 +12,7 @@ from seamgrid import _core
 from seamgrid._core import Error
 from seamgrid._padded_model import PaddedModel
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
+from seamgrid._shot_length import check_counts_passes
 from seamgrid.consumer import Consumer
 from seamgrid.device import Device, _Destination
 from seamgrid.model import ENDLESS, Model
@@ -77,6 +78,7 @@ class Cluster(SavedOnLeaving):
                 if circuit is None
                 else Model.from_stim_circuit(circuit)
             )
+            check_counts_passes(rounds_per_shot, source, model)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         length = model.rounds if rounds_per_shot is None else rounds_per_shot

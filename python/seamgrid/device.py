@@ -12,6 +12,7 @@ from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
 from seamgrid._exact_text import exact_text
 from seamgrid._saving import is_worker
+from seamgrid._shot_length import check_counts_passes
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
@@ -77,6 +78,8 @@ class Device(DeviceStream):
         if soft_readout and isinstance(dem, Model):
             raise _core.Error("soft readout needs probabilities, which a Model lacks: give the error model")
         model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
+        if not isinstance(dem, Model):
+            check_counts_passes(rounds_per_shot, circuit, model)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         if soft_readout and buffer:

@@ -15,6 +15,10 @@ from seamgrid.circuits import error_model
 ENDLESS = 0
 
 
+class ModelRounds(int):
+    """A length that is known to count a model's rounds, and not a circuit's."""
+
+
 class Model:
     """A decoding graph, folded so that its size doesn't depend on the number of rounds. It can be pickled."""
 
@@ -39,7 +43,7 @@ class Model:
     @property
     def rounds(self) -> int:
         """The length of the shots that it was compiled for."""
-        return self._compiled.source_length
+        return ModelRounds(self._compiled.source_length)
 
     @property
     def num_detectors(self) -> int:
