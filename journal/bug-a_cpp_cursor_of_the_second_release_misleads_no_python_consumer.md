@@ -14,6 +14,10 @@ So whatever reads that Python cursor rightly reads this one wrongly.
 **What was weighed:** Refusing every cursor of 0.2.0 in mid-shot, or failing its shot, gives no wrong answer. But it loses the shot under way of every Python consumer
 that is upgraded, and with an endless shot that is the whole stream. Stored data must open whole, and a stream that changes languages in mid-shot is far rarer.
 
+**What was tried:** Giving new cursors the version 2, and refusing one of version 1 in mid-shot. `test_a_python_cursor_of_f6cc9c6_in_mid_shot_opens_whole` then fails: 0.2.0's own Python writes
+just those bytes there, and its stream must open whole. So must those of 843e18f and c689fd7a, whose Python marks nothing either. An option that names the writer would make each of their programs fail until it is edited.
+The observables could be found again only while the nodes still hold the shot's first round, which is for its first window or so.
+
 **Way round:** Let the C++ program confirm the end of a shot, or any position once it is built against this release, before Python takes over.
 
 **Script:** `a_cpp_cursor_of_the_second_release_misleads_no_python_consumer`.

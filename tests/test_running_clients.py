@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import subprocess
 import threading
 import uuid
 from collections.abc import Callable
@@ -13,7 +14,7 @@ import pytest
 import stim
 
 import seamgrid
-from harness import Cluster, bring_in, kill
+from harness import Cluster, bring_in, kill, release
 from test_python_clients import memory
 
 
@@ -93,3 +94,22 @@ def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:
     for _ in range(1000):
         producer.seal(timeout=0)
     assert producer.position == seamgrid.Position(1, 0, 3)
+
+
+def test_a_python_cursor_of_f6cc9c6_in_mid_shot_opens_whole(make_cluster: Callable[..., Cluster]) -> None:
+    """Its bytes are those of a C++ consumer's 64-bit tally of 1, so nothing may refuse those."""
+    nodes, circuit = make_cluster(1, "--units", 1), memory(rounds=200)
+    client = seamgrid.Cluster(nodes.file)
+    producer = client.open_producer("q", circuit, core=64)
+    producer.append(np.zeros(producer.model.first_detector(100), bool))
+    script = f"""
+import seamgrid
+with seamgrid.Cluster({str(nodes.file)!r}).open_consumer("q") as consumer:
+    consumer.confirm(consumer.read(120), bytes(5))
+"""
+    subprocess.run([release("f6cc9c6") / ".venv" / "bin" / "python", "-c", script], check=True)
+    producer.append_shots(np.zeros((1, circuit.num_detectors), bool))
+    producer.close(120)
+    consumer = client.open_consumer("q")
+    assert (consumer.saved.position.round, consumer.saved.state) == (64, bytes(5))
+    assert [each.observables.tolist() for each in consumer if each.completes_shot] == [[0]]
