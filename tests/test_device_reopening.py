@@ -17,6 +17,7 @@ import seamgrid
 from device_circuits import raw_observables, surface_code
 from harness import Cluster, wait_until
 from test_program import Blocks, random_path, split
+from test_python_clients import confirm_as_cpp_does
 from test_stored_devices import count
 
 TIMEOUT = 120
@@ -373,3 +374,15 @@ def test_an_edited_program_reads_nothing_that_the_last_one_left(
     with client.open_program(name, program) as run:
         wait_until(lambda: run.read(TIMEOUT).completes_shot)
     assert answer(client.open_program(name, edited), 0) == "no block"
+
+
+def test_a_device_resumes_from_a_cursor_without_a_state(cluster_file: Path) -> None:
+    """As `recover` leaves one."""
+    circuit, client, name = surface_code(3, 3), seamgrid.Cluster(cluster_file), uuid.uuid4().hex
+    with client.open_device(name, circuit) as device:
+        device.append_measurements(np.zeros((2, 33), bool))
+    with client.open_consumer(name) as consumer:
+        confirm_as_cpp_does(consumer, consumer.read(TIMEOUT), b"")
+    device = client.open_device(name, circuit)
+    update = device.read(TIMEOUT)
+    assert (device.state, update.shot, update.final[0]) == (b"", 1, True)
