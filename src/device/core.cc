@@ -49,9 +49,9 @@ Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Con
 
 void Core::resume(const Past& past) {
   read_until_ = past.cursor.position;
-  // Between shots, `recover` may have left a cursor without its state.
-  if (read_until_.round_in_shot != 0 || !past.cursor.state.empty())
-    saved_ = unpack_record<SavedState>(past.cursor.state);
+  // `recover` may have left a cursor without its state. A shot under way can then give no answers.
+  const bool has_state = !past.cursor.state.empty();
+  saved_ = has_state ? unpack_record<SavedState>(past.cursor.state) : SavedState{.failed = true};
   saved_.failed |= saved_.format != interpreter_->format() && interpreter_->outdates_earlier_states();
   const uint64_t fingerprint = interpreter_->fingerprint();
   const auto is_others = [&](uint64_t saved) { return saved != 0 && saved != fingerprint; };
@@ -65,7 +65,7 @@ void Core::resume(const Past& past) {
   saved_.format = interpreter_->format();
   interpreter_->start_shot();
   if (read_until_.round_in_shot == 0) saved_.failed = false;
-  if (read_until_.round_in_shot != 0 || !saved_.interpreter.empty())
+  if ((has_state && read_until_.round_in_shot != 0) || !saved_.interpreter.empty())
     interpreter_->restore(saved_.interpreter);
   const std::optional<Extent> last_batch = line_->last();
   const Position end = last_batch ? last_batch->end() : Position{};

@@ -117,6 +117,33 @@ TEST_F(ProgramTest, NewNoiseReachesTheNodes) {
   EXPECT_NE(edges_of(ProgramRun(program_)), expected);
 }
 
+TEST_F(ProgramTest, ACursorThatLostItsStateFailsOnlyItsShot) {
+  const LiveCluster cluster;
+  Client client(cluster.file());
+  const DeviceOptions options{&client, {.name = "run"}};
+  {
+    ProgramRun run(program_, options);
+    const Bytes checks(kCode.checks());
+    for (int use = 0; use < 100; use++) ASSERT_FALSE(run.append(use == 0 ? "start" : "quiet", {checks}));
+    ASSERT_FALSE(run.append("end", {Bytes(kCode.qubits)}));
+  }
+  {
+    const auto consumer = client.open_consumer(options.stream);
+    const Round core = program_.model().windowing().core;
+    ASSERT_TRUE(consumer->read(kAges));
+    consumer->confirm({.position = {core, 0, core}});
+  }
+  ProgramRun run(program_, options);
+  for (bool has_ended = false; !has_ended;) {
+    const Update update = run.read(kAges).value();
+    EXPECT_TRUE(update.failed && update.outcomes.empty() && update.detector_pairs().empty());
+    has_ended = update.ends_shot();
+  }
+  EXPECT_THROW(run.outcome(0), Error);
+  run_shot(run);
+  EXPECT_EQ(run.outcome(0), false);
+}
+
 TEST_F(ProgramTest, SlotsThatDontFitFailOnlyTheirWindows) {
   run_shot(kDefaultRule);
   const KernelModel model(program_.model());

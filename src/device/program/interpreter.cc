@@ -58,6 +58,8 @@ void ProgramInterpreter::start_shot() {
 }
 
 void ProgramInterpreter::follow(std::span<const Reading> readings, Update& update) {
+  if (update.failed && shot_.uses.empty() && update.extent.first.round_in_shot != 0)
+    return pass_over(readings, update);
   update.first_detector = shot_.detectors;
   for (uint32_t r = 0; r < update.extent.rounds; r++, shot_.slot++) {
     for (; !readings.empty() && readings[0].round == update.extent.first.round + r;
@@ -80,6 +82,17 @@ void ProgramInterpreter::follow(std::span<const Reading> readings, Update& updat
   update.observables = update.completes_shot() ? shot_.observables : none_;
   update.final = none_;
   for (uint32_t k = 0; update.completes_shot() && k < program_->observables; k++) flip(update.final, k);
+}
+
+void ProgramInterpreter::pass_over(std::span<const Reading> readings, Update& update) {
+  for (const Reading& reading : readings) {
+    if (reading.block) shot_.uses.push_back({.block = static_cast<BlockId>(*reading.block)});
+  }
+  shot_.note_latest(program_->frames);
+  shot_.uses.clear();
+  update.edges.clear();
+  update.edges.starts.resize(update.extent.rounds + 1);
+  update.prediction = update.observables = update.final = none_;
 }
 
 void ProgramInterpreter::take(const Reading& reading) {

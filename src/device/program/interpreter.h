@@ -28,6 +28,8 @@ class ProgramInterpreter final : public Interpreter {
 
  private:
   Round end_of(const Use& use) const { return use.first_round + order_.rounds[use.block]; }
+  /// For a shot whose earlier blocks were lost with the cursor. Nothing tells its detectors' numbers.
+  void pass_over(std::span<const Reading> readings, Update& update);
   void take(const Reading& reading);
   void add_effects(Round round, std::span<const EdgeIndex> edges);
   /// Those that no edge from round `end` on can change.
