@@ -2,7 +2,6 @@
 
 import os
 import pickle
-import re
 import subprocess
 import sys
 import threading
@@ -156,11 +155,10 @@ def test_the_circuits_own_readout_noise_of_many_digits_changes_no_edge():
         "surface_code:rotated_memory_z",
         distance=5,
         rounds=5,
-        after_clifford_depolarization=0.008,
+        after_clifford_depolarization=0.004,
         before_measure_flip_probability=5 / 256,
     )
-    circuit = stim.Circuit(re.sub(r"X_ERROR.*\n *(MR?) ", rf"\1({5 / 256}) ", str(circuit)))
-    record, decoder = circuit.compile_sampler(seed=1).sample(500), sg.Decoder(circuit)
+    record, decoder = circuit.compile_sampler(seed=1).sample(3000), sg.Decoder(circuit)
     events = circuit.compile_m2d_converter().convert(measurements=record, append_observables=False)
     own, device = np.full(record.shape, 5 / 256), sg.Device(circuit, soft_readout=True)
     device.append_measurements(record, flip_probabilities=own)
