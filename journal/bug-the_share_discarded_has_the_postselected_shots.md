@@ -9,6 +9,8 @@
 **Fix:** It keeps them. Every cut's share includes them, and the table and the JSON show them. A sweep's point with discards but no postselection had
 shots without a right correction. The rest are biased, so it is flagged and has no rate.
 
+**What failed:** The first version crashed the printed table, which expected a cut that discards nothing. Its test had read only the JSON.
+
 **Test:** `tests/test_analysis_claims.py`: `test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded`.
 
 **Cost:** None.

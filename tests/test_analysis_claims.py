@@ -14,6 +14,7 @@ import sinter
 from matplotlib.figure import Figure
 from scipy.optimize import brentq
 
+from harness import seamgrid
 from seamgrid import _core
 from seamgrid._merge import read_points
 from seamgrid._points import Point
@@ -74,6 +75,7 @@ def test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded
     postselected = summary(postselected=True)
     assert postselected["points"][0]["discards"] == 750
     assert [cut["discarded"] for cut in postselected["discards"][0]["cuts"]] == pytest.approx([0.75, 0.85])
+    assert seamgrid("analyze", "a.csv", cwd=tmp_path).stdout.count("4.00e-02 at 75.0%") == 4
 
 
 @pytest.mark.parametrize(

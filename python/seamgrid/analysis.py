@@ -302,10 +302,10 @@ def _points_text(summary: dict[str, Any]) -> Iterator[str]:
 
 
 def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
-    """The rate that is left by the cut that discards the most within this share."""
-    cut = [cut for cut in cuts if cut["discarded"] <= share][-1]
+    """The rate that is left by the cut that discards the most within this share, or else the least."""
+    cut = [cut for cut in cuts if cut["discarded"] <= max(share, cuts[0]["discarded"])][-1]
     rate = f"{cut['per_shot']['value']:.2e}" if cut["errors"] else f"< {cut['per_shot']['high']:.2e}"
-    return f"{rate} at {cut['discarded']:.1%}" if share else rate
+    return f"{rate} at {cut['discarded']:.1%}" if share or cut["discarded"] else rate
 
 
 def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
