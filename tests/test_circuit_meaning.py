@@ -27,7 +27,7 @@ def errors_of_program_and_pymatching(blocks: dict[str, stim.Circuit]) -> tuple[i
     simulator = stim.FlipSimulator(batch_size=2000, seed=1)
     simulator.do(whole)
     flips = simulator.get_observable_flips().T
-    assert flips.sum() > 200
+    assert flips.sum() > 100
     run = seamgrid.Program(blocks, after=AFTER).open()
     ends = np.cumsum([blocks[name].num_measurements for name in PATH])
     for shot in simulator.get_measurement_flips().T:
@@ -62,6 +62,19 @@ def test_a_program_takes_an_error_that_is_split_with_a_remainder(observed: str) 
     end = f"CX 0 2 \n M(0.1) 0 \n M(0.02) 1 2 3 4 \n {checks} OBSERVABLE_INCLUDE(0) {observed}"
     own, theirs = errors_of_program_and_pymatching(repetition_blocks(end))
     assert own <= 1.5 * theirs + 5
+
+
+@pytest.mark.parametrize("split", [0, 3])
+def test_a_programs_edge_takes_the_observables_that_are_likelier_in_sum(split: int) -> None:
+    """Five small errors outweigh a larger one, also if `split` of them lie in the block before."""
+    small = "X_ERROR(0.005) 0 \n TICK \n"
+    cycle = (
+        f"{small * (5 - split)} E(0.018) X1 \n MZZ(0.001) 0 1 \n DETECTOR rec[-1] rec[-2] \n {small * split}"
+    )
+    end = "M 0 1 \n DETECTOR rec[-1] rec[-2] rec[-3] \n OBSERVABLE_INCLUDE(0) rec[-1]"
+    texts = {"start": f"MPAD 0 \n {small * split} {cycle}", "idle": cycle, "end": cycle + small + end}
+    own, theirs = errors_of_program_and_pymatching({name: stim.Circuit(text) for name, text in texts.items()})
+    assert own <= theirs + 5
 
 
 def test_a_core_alone_leaves_short_shots_whole() -> None:

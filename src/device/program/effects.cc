@@ -21,6 +21,12 @@ struct Cause {
   BlockBits bits{};
 };
 
+/// An edge's causes with one use and the same bits.
+struct AlikeCauses {
+  Cause likeliest;
+  double sum = 0;
+};
+
 /// Tries every Pauli at each place where one shot has noise, since Stim splits errors into such pieces.
 class CauseFinder {
  public:
@@ -38,7 +44,10 @@ class CauseFinder {
         causes_(causes) {}
 
   void run() {
+    alike_.resize(graph_.first_edge[first_detector_ + detectors_] - graph_.first_edge[first_detector_]);
     trace();
+    for (uint32_t edge = graph_.first_edge[first_detector_]; const auto& all : std::exchange(alike_, {}))
+      causes_[edge++] = choose_among(all);
     const std::vector<Split> splits = find_splits_with_remainders();
     if (splits.empty()) return;
     tracer_ = fresh_tracer();
@@ -66,6 +75,34 @@ class CauseFinder {
         if (!instruction.arguments.empty()) try_errors(instruction);
       });
     }
+  }
+
+  /// The observables that a cause flips in each use before this one, and then that use's bits.
+  std::map<uint32_t, BlockBits> flips_until(uint32_t use, Cause cause) const {
+    std::map<uint32_t, BlockBits> flips;
+    for (; cause.use < use; cause.use++) {
+      const BlockId block = shot_.path[cause.use];
+      for (size_t bit = 0; bit < frames_.own_observables(block).size(); bit++) {
+        if (has_bit(cause.bits, bit)) flip_bit(flips[cause.use], bit);
+      }
+      cause.bits = frames_.carry(block, shot_.path[cause.use + 1], cause.bits);
+    }
+    flips[use] = cause.bits;
+    return flips;
+  }
+
+  /// The likeliest cause of those whose flips are likeliest in sum. The latest use comes first.
+  Cause choose_among(std::span<const AlikeCauses> all) const {
+    if (all.size() <= 1) return all.empty() ? Cause{} : all[0].likeliest;
+    const auto flips_of = [&](const AlikeCauses& each) {
+      return flips_until(all[0].likeliest.use, each.likeliest);
+    };
+    std::map<std::map<uint32_t, BlockBits>, double> sums;
+    for (const AlikeCauses& each : all) sums[flips_of(each)] += each.sum;
+    const auto rank = [&](const AlikeCauses& each) {
+      return std::pair(sums[flips_of(each)], each.likeliest.chance);
+    };
+    return std::ranges::max_element(all, {}, rank)->likeliest;
   }
 
   Parities detectors_of(std::span<const uint32_t> edges) const {
@@ -100,16 +137,10 @@ class CauseFinder {
 
   /// What a watched edge flips of one use's bits, if it flips no earlier use's observable.
   std::optional<BlockBits> bits_in(uint32_t use, uint32_t edge) const {
-    for (auto [at, cause] : std::views::reverse(watched_.at(detectors_of({&edge, 1})))) {
-      const auto is_flipped = [&bits = cause.bits](size_t bit) { return has_bit(bits, bit); };
-      for (; cause.use < use; cause.use++) {
-        const BlockId block = shot_.path[cause.use];
-        if (std::ranges::any_of(std::views::iota(size_t{0}, frames_.own_observables(block).size()),
-                                is_flipped))
-          break;
-        cause.bits = frames_.carry(block, shot_.path[cause.use + 1], cause.bits);
-      }
-      if (cause.use == use || cause.bits == BlockBits{}) return cause.bits;
+    for (const auto& [at, cause] : std::views::reverse(watched_.at(detectors_of({&edge, 1})))) {
+      if (cause.bits == BlockBits{}) return cause.bits;
+      if (at > use) continue;
+      if (const auto flips = flips_until(use, cause); flips.size() == 1) return flips.at(use);
     }
     return std::nullopt;
   }
@@ -160,26 +191,31 @@ class CauseFinder {
           tracer_.add_flipped(target.index, target.pauli & part, *flipped);
         offer(flipped_, 0);
       }
-      offer(whole, error.arguments[0] / (part == circuit::kY ? 1 : 2));
+      offer(whole, error.arguments[0] / (part == circuit::kY ? 1 : 2), part == circuit::kY);
     }
   }
 
-  void offer(const Parities& flipped, double chance) {
+  /// Unless it `is_whole`, it is only a part of an error that has an offer of its own.
+  void offer(const Parities& flipped, double chance, bool is_whole = true) {
     const size_t ends = std::ranges::lower_bound(flipped, detectors_) - flipped.begin();
-    const auto take_if_likelier = [&](Cause& cause) {
-      if (chance <= cause.chance) return;
-      cause = {chance, use_};
-      for (const uint32_t parity : std::span(flipped).subspan(ends))
-        flip_bit(cause.bits, parity - detectors_);
-    };
+    if (ends == 0 || (ends > 2 && watched_.empty())) return;
+    Cause cause{chance, use_};
+    for (const uint32_t parity : std::span(flipped).subspan(ends)) flip_bit(cause.bits, parity - detectors_);
     if (!watched_.empty()) {
       const auto found = watched_.find({flipped.begin(), flipped.begin() + static_cast<ptrdiff_t>(ends)});
-      if (found != watched_.end()) take_if_likelier(found->second[use_]);
+      if (found != watched_.end() && chance > found->second[use_].chance) found->second[use_] = cause;
+      return;
     }
-    if (ends == 0 || ends > 2) return;
     const uint32_t edge = graph_.edge_between(first_detector_ + flipped[0],
                                               ends == 1 ? kNoDetector : first_detector_ + flipped[1]);
-    if (edge != Graph::kNoEdge) take_if_likelier(causes_[edge]);
+    if (edge == Graph::kNoEdge) return;
+    std::vector<AlikeCauses>& all = alike_[edge - graph_.first_edge[first_detector_]];
+    auto same = std::ranges::find_if(all, [&](const AlikeCauses& each) {
+      return each.likeliest.use == use_ && each.likeliest.bits == cause.bits;
+    });
+    if (same == all.end()) same = all.insert(same, {cause});
+    same->likeliest.chance = std::max(same->likeliest.chance, chance);
+    same->sum += is_whole ? chance : 0;
   }
 
   const Cover& cover_;
@@ -191,6 +227,7 @@ class CauseFinder {
   const uint32_t detectors_;
   circuit::BackTracer tracer_;
   std::vector<Cause>& causes_;                             ///< By edge of the graph.
+  std::vector<std::vector<AlikeCauses>> alike_;            ///< By edge of the shot, in the first trace.
   std::map<Parities, std::map<uint32_t, Cause>> watched_;  ///< By some detectors of the shot, and by use.
   uint32_t use_ = 0;
   Parities flipped_;

@@ -18,7 +18,7 @@ struct Effects {
   std::vector<std::vector<uint32_t>> last_rounds;
 };
 
-/// Each edge gets the effect of its likeliest error. Throws `Error` if one has none nearby.
+/// Each edge gets the effect that its errors are likeliest to have. Throws `Error` if one has none nearby.
 Effects find_effects(const CompiledCover& compiled, const Frames& frames);
 
 }  // namespace seamgrid::device
