@@ -77,6 +77,16 @@ def test_a_programs_edge_takes_the_observables_that_are_likelier_in_sum(split: i
     assert own <= theirs + 5
 
 
+def test_a_program_follows_likely_errors_without_detectors() -> None:
+    """PyMatching ignores both, so the right predictions are the opposite of its own."""
+    end = (
+        CHECKS.format(0)
+        + "M 0 \n OBSERVABLE_INCLUDE(0) rec[-1] \n MPAD(1) 0 \n OBSERVABLE_INCLUDE(1) rec[-1]"
+    )
+    own, theirs = errors_of_program_and_pymatching(repetition_blocks(end, "E(0.99) X0 X1 X2 X3 X4"))
+    assert own <= 1.2 * (4000 - theirs) + 5
+
+
 def test_a_core_alone_leaves_short_shots_whole() -> None:
     circuit = surface_code(3, 3)
     assert seamgrid.Model.from_stim_circuit(circuit).with_window(core=5).core == 0

@@ -57,6 +57,9 @@ class CauseFinder {
       continue;
   }
 
+  /// By use, as in `Effects`.
+  std::span<const BlockBits> constants() const { return constants_; }
+
  private:
   /// An error that Stim has split.
   struct Split {
@@ -153,7 +156,7 @@ class CauseFinder {
     for (auto [use, whole] : watched_.at(split.detectors)) {
       const auto take_off = [&, &cause = whole](uint32_t edge) {
         const std::optional<BlockBits> bits = edge == *remainder ? BlockBits{} : bits_in(cause.use, edge);
-        if (bits) std::ranges::transform(cause.bits, *bits, cause.bits.begin(), std::bit_xor());
+        if (bits) add_bits(cause.bits, *bits);
         return bits.has_value();
       };
       if (!std::ranges::all_of(split.edges, take_off)) continue;
@@ -198,7 +201,7 @@ class CauseFinder {
   /// Unless it `is_whole`, it is only a part of an error that has an offer of its own.
   void offer(const Parities& flipped, double chance, bool is_whole = true) {
     const size_t ends = std::ranges::lower_bound(flipped, detectors_) - flipped.begin();
-    if (ends == 0 || (ends > 2 && watched_.empty())) return;
+    if (ends == 0 ? chance <= 0.5 : ends > 2 && watched_.empty()) return;
     Cause cause{chance, use_};
     for (const uint32_t parity : std::span(flipped).subspan(ends)) flip_bit(cause.bits, parity - detectors_);
     if (!watched_.empty()) {
@@ -206,6 +209,7 @@ class CauseFinder {
       if (found != watched_.end() && chance > found->second[use_].chance) found->second[use_] = cause;
       return;
     }
+    if (ends == 0) return add_bits(constants_[use_], cause.bits);
     const uint32_t edge = graph_.edge_between(first_detector_ + flipped[0],
                                               ends == 1 ? kNoDetector : first_detector_ + flipped[1]);
     if (edge == Graph::kNoEdge) return;
@@ -229,6 +233,7 @@ class CauseFinder {
   std::vector<Cause>& causes_;                             ///< By edge of the graph.
   std::vector<std::vector<AlikeCauses>> alike_;            ///< By edge of the shot, in the first trace.
   std::map<Parities, std::map<uint32_t, Cause>> watched_;  ///< By some detectors of the shot, and by use.
+  std::vector<BlockBits> constants_ = std::vector<BlockBits>(shot_.path.size());
   uint32_t use_ = 0;
   Parities flipped_;
 };
@@ -273,7 +278,19 @@ class EffectTable {
 Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
   const Cover& cover = compiled.cover;
   std::vector<Cause> causes(compiled.errors.graph.edges.size());
-  for (const Cover::Shot& shot : cover.shots) CauseFinder(compiled, frames, shot, causes).run();
+  std::map<BlockId, BlockBits> constants;
+  for (const Cover::Shot& shot : cover.shots) {
+    CauseFinder finder(compiled, frames, shot, causes);
+    finder.run();
+    for (size_t use = 0; const BlockBits& bits : finder.constants()) {
+      const BlockId block = shot.path[use++];
+      if (constants.try_emplace(block, bits).first->second == bits) continue;
+      throw Error(
+          "block \"{}\" has an error above 0.5 that only some of its uses can detect. Write it as a gate and "
+          "an error below 0.5",
+          cover.order.names[block]);
+    }
+  }
   EffectTable table(compiled, frames);
   for (const Cover::Place& at : cover.places()) {
     const BlockPathView path = at.shot->path;
@@ -291,7 +308,10 @@ Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
       table.add(at.slot(), path.substr(cause.use, at.use + 1 - cause.use), round, cause.bits);
     }
   }
-  return table.take();
+  Effects effects = table.take();
+  effects.constants.resize(cover.blocks.size());
+  for (const auto& [block, bits] : constants) effects.constants[block] = bits;
+  return effects;
 }
 
 }  // namespace seamgrid::device

@@ -16,6 +16,7 @@ struct Effects {
   std::vector<std::vector<uint32_t>> of_edges;  ///< By slot and edge: a place in `distinct`.
   /// By block and own observable: the last round with an edge that can change it, from the block's first.
   std::vector<std::vector<uint32_t>> last_rounds;
+  std::vector<BlockBits> constants;  ///< By block: what its likely errors without detectors flip.
 };
 
 /// Each edge gets the effect that its errors are likeliest to have. Throws `Error` if one has none nearby.

@@ -16,6 +16,9 @@ constexpr size_t kMaxBlockBits = 128;
 
 inline bool has_bit(const BlockBits& bits, size_t bit) { return (bits[bit / 64] >> bit % 64 & 1) != 0; }
 inline void flip_bit(BlockBits& bits, size_t bit) { bits[bit / 64] ^= uint64_t{1} << bit % 64; }
+inline void add_bits(BlockBits& bits, const BlockBits& more) {
+  bits = {bits[0] ^ more[0], bits[1] ^ more[1]};
+}
 
 class Frames {
  public:

@@ -50,6 +50,7 @@ uint64_t ProgramInterpreter::fingerprint() const {
   }
   for (const Effect& effect : program_->effects.distinct) pack(std::tuple(effect.back, effect.bits), all);
   pack(program_->effects.of_edges, all);
+  pack(program_->effects.constants, all);
   return checksum(all, program_->fingerprint);
 }
 
@@ -105,6 +106,7 @@ void ProgramInterpreter::take(const Reading& reading) {
     use.first_round = end_of(last);
     use.flips = program_->frames.carry(last.block, use.block, last.flips);
   }
+  add_bits(use.flips, program_->effects.constants[use.block]);
   shot_.uses.push_back(use);
 }
 

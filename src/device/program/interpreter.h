@@ -22,7 +22,10 @@ class ProgramInterpreter final : public Interpreter {
   void follow(std::span<const Reading> readings, Update& update) override;
   Bytes state() const override { return pack_progress(shot_, *program_); }
   uint32_t format() const override { return kProgramCursorFormat; }
-  bool outdates_earlier_states() const override { return program_->frames.has_pauli_targets(); }
+  bool outdates_earlier_states() const override {
+    return program_->frames.has_pauli_targets() ||
+           std::ranges::max(program_->effects.constants) != BlockBits{};
+  }
   uint64_t fingerprint() const override;
   void restore(ByteView state) override { shot_ = unpack_progress(state, *program_); }
 
