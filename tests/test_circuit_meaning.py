@@ -7,6 +7,7 @@ import stim
 
 import seamgrid
 from device_circuits import check_updates, surface_code
+from program import lattice_surgery
 
 CHECKS = "X_ERROR(0.02) 0 1 2 3 4 \n MZZ({}) 0 1 1 2 2 3 3 4 \n" + "".join(
     f"DETECTOR rec[-{k}] rec[-{k + 4}] \n" for k in (4, 3, 2, 1)
@@ -85,6 +86,26 @@ def test_a_program_follows_likely_errors_without_detectors() -> None:
     )
     own, theirs = errors_of_program_and_pymatching(repetition_blocks(end, "E(0.99) X0 X1 X2 X3 X4"))
     assert own <= 1.2 * (4000 - theirs) + 5
+
+
+@pytest.mark.parametrize("basis", ["X", "Z"])
+def test_a_program_may_prepare_either_basis(basis: str) -> None:
+    both = {each: lattice_surgery.blocks(3, 0.003, 0.03, start=each, end=each) for each in "XZ"}
+    blocks = {"start": stim.Circuit(), "idle": both["Z"]["idle"], "end": both[basis]["end"]}
+    blocks |= {each: both[each]["start"] for each in "XZ"}
+    program = seamgrid.Program(blocks, after={**AFTER, "start": ["X", "Z"], "X": ["idle"], "Z": ["idle"]})
+    path = ["start", basis, "idle", "idle", "end"]
+    whole = sum((blocks[name] for name in path), stim.Circuit())
+    run, device = program.with_noise({"idle": blocks["idle"]}).open(), seamgrid.Device(whole)
+    ends = np.cumsum([blocks[name].num_measurements for name in path])
+    for shot in whole.compile_sampler(seed=1).sample(2000):
+        device.end_shot(shot)
+        for name, bits in zip(path, np.split(shot, ends[:-1]), strict=True):
+            run.append(name, bits)
+    run.close()
+    device.close()
+    own, wanted = (sum(u.observables.any() for u in each if u.completes_shot) for each in (run, device))
+    assert 0 < own <= 1.2 * wanted + 5 < 400
 
 
 def test_a_core_alone_leaves_short_shots_whole() -> None:

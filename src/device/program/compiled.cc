@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "device/program/windows.h"
-#include "rounds/steering.h"
 
 namespace seamgrid::device {
 
@@ -75,17 +74,11 @@ void CompiledProgram::add_inclusions(BlockId block) {
 }
 
 void CompiledProgram::check_joins(const Model& checked) const {
-  const SteeringCode code(checked);
-  for (const Context& both : all_contexts(cover.order, {cover.reach.before, cover.reach.after + 1})) {
-    if (both.round + 1 == cover.order.rounds_in(both.path)) continue;
-    const auto slot = [&](uint32_t round) {
-      return slots.at(context_in(cover.order, cover.reach, both.path, round).first);
-    };
-    if (code.may_follow(slot(both.round), slot(both.round + 1))) continue;
+  if (const std::optional<BlockPath> path = cover.find_bad_join(checked)) {
     throw Error(
         "the graph of the blocks {} depends on blocks that came long before, as it does if a block exchanges "
         "X and Z. Give each state blocks of its own",
-        cover.order.describe(both.path));
+        cover.order.describe(*path));
   }
 }
 

@@ -98,6 +98,18 @@ bool join_skipped_rounds(Cover& cover, const Graph& graph) {
   return has_joined;
 }
 
+std::vector<uint32_t> find_twins(const Cover& cover) {
+  std::vector<uint32_t> twins;
+  std::map<BlockId, uint32_t> first_detectors;
+  for (const Cover::Shot& shot : cover.shots) {
+    for (const BlockId block : shot.path) {
+      const uint32_t first = first_detectors.try_emplace(block, twins.size()).first->second;
+      for (uint32_t own = 0; own < cover.blocks[block]->cuts.back(); own++) twins.push_back(first + own);
+    }
+  }
+  return twins;
+}
+
 }  // namespace
 
 Model model_of(const Cover& cover, Kinds kinds) {
@@ -153,6 +165,21 @@ uint32_t Cover::number_of(const Edge& edge, const Place& at, const Graph& graph)
   return graph.edge_between(std::min(from, to), std::max(from, to));
 }
 
+std::optional<BlockPath> Cover::find_bad_join(const Model& model) const {
+  std::map<Context, uint32_t> slots;
+  for (const Place& at : places())
+    slots.try_emplace(context_in(order, reach, at.shot->path, at.round).first, at.slot());
+  const SteeringCode code(model);
+  for (const Context& both : all_contexts(order, {reach.before, reach.after + 1})) {
+    if (both.round + 1 == order.rounds_in(both.path)) continue;
+    const auto slot = [&](uint32_t round) {
+      return slots.at(context_in(order, reach, both.path, round).first);
+    };
+    if (!code.may_follow(slot(both.round), slot(both.round + 1))) return both.path;
+  }
+  return std::nullopt;
+}
+
 CoverErrors find_errors(const Cover& cover, const ErrorModelOf& error_model_of) {
   FlatDem all;
   for (const Cover::Shot& shot : cover.shots) {
@@ -190,14 +217,19 @@ CoverErrors find_errors(const Cover& cover, const ErrorModelOf& error_model_of) 
 
 CompiledCover compile_cover(std::span<const Block> blocks, const ErrorModelOf& error_model_of) {
   Cover cover = parse_blocks(blocks);
-  // Most programs take one turn. Each other leaves fewer rounds, or a longer reach.
+  // Most programs take one turn. Each other leaves fewer rounds, or a longer reach, or adds the twins. Those
+  // come only where they are needed, so that stored programs keep their models.
+  bool has_twins = false;
   for (uint32_t backer_reach = 1; backer_reach <= kMaxBackerReach;) {
     lay_out(cover, backer_reach);
     CoverErrors errors = find_errors(cover, error_model_of);
     if (join_skipped_rounds(cover, errors.graph)) continue;
-    Kinds kinds = find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent);
+    if (has_twins) cover.twins = find_twins(cover);
+    Kinds kinds =
+        find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent, cover.twins);
     if (std::exchange(backer_reach, kinds.traits.backer_reach) < kinds.traits.backer_reach) continue;
     Model model = model_of(cover, std::move(kinds));
+    if (!std::exchange(has_twins, true) && cover.find_bad_join(model)) continue;
     return {std::move(cover), std::move(errors), std::move(model)};
   }
   throw Error("the pieces of an error lie over {} rounds apart, the limit", kMaxBackerReach);

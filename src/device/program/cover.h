@@ -41,6 +41,8 @@ struct Cover {
   std::vector<Place> places() const;
   /// The place in the graph of an edge of that round's kind.
   uint32_t number_of(const Edge& edge, const Place& at, const Graph& graph) const;
+  /// Blocks in which some slot can come after another, but may not follow it in this model of the cover.
+  std::optional<BlockPath> find_bad_join(const Model& model) const;
 
   std::vector<std::shared_ptr<ParsedBlock>> blocks;
   BlockGraph order;
@@ -48,6 +50,8 @@ struct Cover {
   Reach reach;
   std::vector<Shot> shots;
   Layers layers;
+  /// By detector: the same one in its block's first use. Empty unless the parts need that to fit together.
+  std::vector<uint32_t> twins;
 };
 
 /// The errors of a cover.

@@ -44,10 +44,10 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
     }
   }
   if (has_all && edges == graph.edges.size()) {
-    const Model model =
-        model_of(cover, find_kinds(dem, ObservableSets(), graph, cover.layers, Edition::kCurrent))
-            .with_windowing(program.model.windowing())
-            .steered(Steering::kWeightsAndSlot);
+    const Model model = model_of(cover, find_kinds(dem, ObservableSets(), graph, cover.layers,
+                                                   Edition::kCurrent, cover.twins))
+                            .with_windowing(program.model.windowing())
+                            .steered(Steering::kWeightsAndSlot);
     if (has_same_edges(program.model, model)) {
       program.check_joins(model);
       return {std::move(blocks), model};

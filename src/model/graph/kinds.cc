@@ -16,12 +16,12 @@ namespace {
 class KindBuilder {
  public:
   KindBuilder(const FlatDem& dem, const ObservableSets& observables, const Graph& graph, const Layers& layers,
-              Edition edition)
+              Edition edition, std::span<const uint32_t> twins)
       : graph_(graph),
         layers_(layers),
         points_(dem, layers),
         weighted_(weigh_graph(dem, observables, graph, layers, edition)),
-        parts_(find_parts(graph, weighted_, dem.loop)),
+        parts_(find_parts(graph, weighted_, dem.loop, twins)),
         order_(find_rule_order(dem, graph, layers, weighted_, parts_, points_)),
         guidance_(weighted_, parts_) {}
 
@@ -146,8 +146,8 @@ auto decoding_arrays(const KindArrays& kind) {
 }  // namespace
 
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers, Edition edition) {
-  KindBuilder builder(dem, observables, graph, layers, edition);
+                 const Layers& layers, Edition edition, std::span<const uint32_t> twins) {
+  KindBuilder builder(dem, observables, graph, layers, edition, twins);
   Kinds kinds;
   std::multimap<uint64_t, uint32_t> by_checksum;
   for (uint32_t round = 0; round < layers.rounds(); round++) {

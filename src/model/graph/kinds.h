@@ -17,8 +17,8 @@ struct Kinds {
 };
 
 /// Gives each round its order, weights and backers. Rounds that then decode alike share a kind, which takes
-/// its points and defect chances from the first of them.
+/// its points and defect chances from the first of them. `twins` is for `find_parts`.
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers, Edition edition);
+                 const Layers& layers, Edition edition, std::span<const uint32_t> twins = {});
 
 }  // namespace seamgrid

@@ -82,6 +82,12 @@ class TwoSides {
     sets_.join(2 * a, 2 * b + 1);
     sets_.join(2 * a + 1, 2 * b);
   }
+  /// Does nothing if they are on opposite sides already.
+  void unite(uint32_t a, uint32_t b) {
+    if (sets_.root(2 * a) == sets_.root(2 * b + 1)) return;
+    sets_.join(2 * a, 2 * b);
+    sets_.join(2 * a + 1, 2 * b + 1);
+  }
 
  private:
   DisjointSets sets_;
@@ -100,12 +106,14 @@ bool is_chained(const ShortenedLoop& loop, uint32_t detectors,
 }
 
 std::vector<Part> assign_parts(const Graph& graph, std::span<const std::pair<uint32_t, uint32_t>> pairs,
-                               const Components& components) {
+                               const Components& components, std::span<const uint32_t> twins) {
   const uint32_t first = graph.detectors();
   const uint32_t second = first + 1;
   TwoSides sides(second + 1);
   sides.oppose(first, second);
   for (const auto& [a, b] : pairs) sides.oppose(a, b);
+  for (uint32_t detector = 0; detector < twins.size(); detector++)
+    sides.unite(components.of_detector[detector], components.of_detector[twins[detector]]);
   for (const bool is_observed : {true, false}) {
     for (uint32_t name = 0; name < graph.detectors(); name++) {
       if (components.of_detector[name] == name && components.is_observed[name] == is_observed)
@@ -150,10 +158,10 @@ bool is_tangled(Part part, const WeightedGraph& weighted, std::span<const Part> 
 }  // namespace
 
 GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted,
-                      const std::optional<ShortenedLoop>& loop) {
+                      const std::optional<ShortenedLoop>& loop, std::span<const uint32_t> twins) {
   const Components components = find_components(graph, weighted);
   const auto pairs = rank_pairs(graph, weighted, components);
-  GraphParts parts{.of_detector = assign_parts(graph, pairs, components),
+  GraphParts parts{.of_detector = assign_parts(graph, pairs, components, twins),
                    .is_chained = loop && is_chained(*loop, graph.detectors(), pairs)};
   for (const GraphEdge& edge : graph.edges) parts.of_edge.push_back(parts.of_detector[edge.low]);
   for (uint32_t detector = 0; detector < graph.detectors(); detector++) {

@@ -16,8 +16,9 @@ struct GraphParts {
 };
 
 /// Finds the heralds, and puts the other components that share the most errors in opposite parts. Those with
-/// observables go second where they can, since the second part is guided by the first.
+/// observables go second where they can, since the second part is guided by the first. `twins` is empty, or
+/// gives each detector one whose part it shares if it can.
 GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted,
-                      const std::optional<ShortenedLoop>& loop);
+                      const std::optional<ShortenedLoop>& loop, std::span<const uint32_t> twins = {});
 
 }  // namespace seamgrid
