@@ -1,22 +1,21 @@
 """What `status` and the metrics say of a node."""
 
-import json
 import shutil
 from urllib.request import ProxyHandler, build_opener
 
-from harness import bring_in, paused, seamgrid, wait_until
+from harness import Cluster, bring_in, paused, wait_until
 from test_catalog_disks import MakeCluster, all_serve, put_back, write
 
 
 def test_status_with_an_old_file_finds_an_id_at_its_new_address(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(4)
-    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    with_old_file = Cluster(cluster.directory)
+    with_old_file.file = shutil.copyfile(cluster.file, cluster.directory / "old.toml")
     cluster.kill(3)
     cluster.run("machine", "remove", 3)
     put_back(cluster, 3, None)
     bring_in(cluster, 3, "add")
-    nodes = json.loads(seamgrid("status", "--json", "--cluster", old_file, check=False).stdout)["nodes"]
-    assert nodes[3]["pid"] == cluster.node(3)["pid"]
+    wait_until(lambda: all_serve(with_old_file))
 
 
 def test_a_node_that_missed_a_writer_is_healthy_only_with_its_rounds(make_cluster: MakeCluster) -> None:
