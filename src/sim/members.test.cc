@@ -93,6 +93,7 @@ TEST(Members, ANodeThatSleptThroughTheReplacementOfAllOthersRejoins) {
     LoadedCluster cluster(seed, {});
     cluster.hold(Duration::max(), cluster.server(0).pause());
     for (const NodeId id : {1, 2}) cluster.add_machine(id);
+    cluster.server(0).etcd().stop();  // Or Raft might bring it the news.
     cluster.release_faults();
     cluster.await_health();
     cluster.server(3).lose_power();
