@@ -142,7 +142,7 @@ def test_a_submitted_job_is_on_a_majority_of_the_cluster(
     # The record is refused, so no node fetches what it wasn't sent.
     cluster.run("user", "limit", "default", "--model_mib", 1)
     refused = cluster.run("submit", Sweep(tmp_path, {**SHORT, "distance": 25}).workload, check=False)
-    assert "unfinished jobs would take" in refused.stderr
+    assert "jobs would take" in refused.stderr
     copies = Counter(name for node in range(5) for name in pieces(cluster, node))
     assert set(copies.values()) == {3}
 

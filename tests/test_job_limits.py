@@ -84,7 +84,7 @@ def test_jobs_submitted_through_several_nodes_at_once_keep_to_the_limit(
         submissions = pool.map(submit_through, range(3))
     answers = list(submissions)
     assert answers.count("accepted") == 1, answers
-    assert sum("unfinished jobs would take" in answer for answer in answers) == 2, answers
+    assert sum("jobs would take" in answer for answer in answers) == 2, answers
 
 
 def test_a_limit_on_cores_holds_for_unlogged_points(

@@ -90,7 +90,15 @@ uint64_t submitted_bytes(const JobRecords& jobs, const std::string& owner) {
   uint64_t bytes = 0;
   for (const auto& [id, job] : jobs) {
     if (job.owner != owner) continue;
-    for (const JobRun& run : job.runs) bytes += run.plan.bytes + run.devices.bytes + run.curves.bytes;
+    // A result has the points of all runs so far. One that is yet to come is guessed from their plans.
+    constexpr uint64_t kResultPerPlan = 4;
+    uint64_t result = 0;
+    for (const JobRun& run : job.runs) {
+      result =
+          run.has_ended() ? std::max(result, run.result.bytes) : result + kResultPerPlan * run.plan.bytes;
+      bytes += run.plan.bytes + run.devices.bytes + run.curves.bytes +
+               (run.has_ended() ? run.result.bytes : result);
+    }
   }
   return bytes;
 }

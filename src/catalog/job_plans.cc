@@ -80,25 +80,36 @@ struct JobPlanner {
   }
 
   /// False if the jobs that this edit writes may take the room, which they do only if it commits.
-  bool check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
-    check_run_limits(catalog, context.cluster, change.caller, run);
+  bool check_limits(const JobRecord& job, bool is_new_job) const {
+    const std::string& owner = job.owner;
+    check_run_limits(catalog, context.cluster, change.caller, job.runs.back());
     const size_t jobs = (is_new_job ? 1 : 0) +
                         std::ranges::count(catalog.jobs | std::views::values, owner, &JobRecord::owner);
-    const uint64_t bytes =
-        submitted_bytes(catalog.jobs, owner) + run.plan.bytes + run.devices.bytes + run.curves.bytes;
+    const uint64_t bytes = submitted_bytes(catalog.jobs, owner) + submitted_bytes({{job.id, job}}, owner) -
+                           (is_new_job ? 0 : submitted_bytes({{job.id, existing()}}, owner));
     if (jobs > kMostJobsOfAUser)
       throw Error("user {} has {} jobs already; fetch and delete some", owner, kMostJobsOfAUser);
     if (bytes > limits_of(owner).model_bytes) {
       throw Error(
-          "the models of user {}'s unfinished jobs would take {} MiB, with those that keep failed shots, and "
-          "the cluster allows {}; wait for "
-          "or delete some, or raise the limit with `seamgrid user limit --model_mib`",
+          "the models and results of user {}'s jobs would take {} MiB, and the cluster allows {}; wait for "
+          "or "
+          "delete some, or raise the limit with `seamgrid user limit --model_mib`",
           owner, bytes >> 20, limits_of(owner).model_bytes >> 20);
     }
     const JobRecords& written = edit.written_jobs();
     return jobs + std::ranges::count(written | std::views::values, owner, &JobRecord::owner) <=
                kMostJobsOfAUser &&
            bytes + submitted_bytes(written, owner) <= limits_of(owner).model_bytes;
+  }
+
+  /// The queue goes by these times, and the clock of the node that took an earlier run may be ahead.
+  int64_t place_in_queue() const {
+    int64_t time_ms = change.time_ms;
+    for (const JobRecord& job : catalog.jobs | std::views::values) {
+      if (const JobRun& last = job.runs.back(); last.state < RunState::kRunning)
+        time_ms = std::max(time_ms, last.submitted_ms + 1);
+    }
+    return time_ms;
   }
 
   void operator()(const AddRun& add) const {
@@ -116,16 +127,16 @@ struct JobPlanner {
     for (const JobFile* file : {&run.plan, &run.curves}) check_file(*file);
     check_file(run.devices, catalog.version >= ClusterVersion::k4);
     if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
-    if (!check_limits(job.owner, run, !add.extends)) return edit.defer();
     job.runs.push_back({.tag = run.tag,
                         .streams = run.streams,
                         .cores = run.cores,
                         .plan = run.plan,
                         .devices = run.devices,
                         .curves = run.curves,
-                        .submitted_ms = change.time_ms,
+                        .submitted_ms = place_in_queue(),
                         .room = run.room,
                         .keeps_devices = run.keeps_devices});
+    if (!check_limits(job, !add.extends)) return edit.defer();
     if (pack(job).size() > kMostRecordBytes)
       throw Error(
           "the job's runs would name too many users between them; split the workload, or submit another job");

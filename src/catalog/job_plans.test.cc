@@ -16,9 +16,9 @@ using testing::Pair;
 class JobPlans : public testing::Test {
  protected:
   template <class Step>
-  void change(const Step& step) {
+  void change(const Step& step, int64_t time_ms = 0) {
     CatalogEdit edit(keys_, catalog_, /*term=*/1, /*writer=*/0);
-    plan_job_change({"job", step, {Caller::Role::kNode, "ada"}}, {cluster_}, edit);
+    plan_job_change({"job", step, {Caller::Role::kNode, "ada"}, time_ms}, {cluster_}, edit);
     if (edit.writes_wanted() == 0) return;
     ++revision_;
     std::vector<EtcdEntry> changes;
@@ -43,6 +43,20 @@ TEST_F(JobPlans, ALateCancelSparesTheRunsThatWereAddedSince) {
   change(CancelJob{1});
   EXPECT_EQ(job().runs[0].state, RunState::kCancelled);
   EXPECT_EQ(job().runs[1].state, RunState::kQueued);
+}
+
+TEST_F(JobPlans, AClockThatIsAheadCostsNoRunItsPlaceInTheQueue) {
+  change(submission_, 3'600'000);
+  change(AddRun{"night", true, {.tag = 2}}, 1000);
+  EXPECT_GT(job().runs[1].submitted_ms, job().runs[0].submitted_ms);
+}
+
+TEST_F(JobPlans, ResultsCountAgainstTheLimitOnModels) {
+  cluster_.limits.user.model_bytes = 2500;
+  change(submission_);
+  change(AdvanceRun{.run = 1, .to = RunState::kDone, .result = {1000, {std::string(64, 'a')}}});
+  extend(2);
+  EXPECT_THROW(extend(3), Error) << "each will have all that the first has";
 }
 
 TEST_F(JobPlans, ALateSubmissionBringsNoDeletedJobBack) {

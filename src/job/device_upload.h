@@ -8,7 +8,7 @@ namespace seamgrid {
 /// Checks a run's devices as the generators will, fills in `plan.devices`, and saves them on the cluster.
 /// Returns `JobRun::devices`. `show` is told how far it has got. Throws as `JobFileUpload` does.
 JobFile upload_devices(const std::vector<const Device*>& devices, RunTag run, JobPlan& plan,
-                       const ControlClient& client, const ClusterFile& cluster, const Catalog& catalog,
+                       const ControlClient& client, const Catalog& catalog,
                        const std::function<void(const std::string&)>& show);
 
 }  // namespace seamgrid

@@ -15,6 +15,7 @@ Member own_member(const GeneratorSetup& setup) { return ClusterFile{.nodes = set
 
 JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machine)
     : self_(setup.self),
+      is_witness_(setup.is_witness),
       machine_(machine),
       links_(loop_, machine.network(), setup.cluster, own_member(setup),
              std::bind_front(&JobGenerator::on_node_news, this)),
@@ -99,7 +100,8 @@ GeneratorReport JobGenerator::report(const Visit& visit) const {
   GeneratorReport all{.load = load_,
                       .unread_room = host_.unread_room,
                       .cpu_seconds = machine_.cpu_seconds(),
-                      .is_slow = taker_.is_slow()};
+                      .is_slow = taker_.is_slow(),
+                      .is_witness = is_witness_};
   for (const auto& [tag, run] : runs_) {
     RunReport& own = all.runs[tag] = report(tag, run);
     if (own.is_ready && visit.runs.contains(tag) && visit.runs.at(tag).wants_needs)
@@ -156,7 +158,7 @@ void JobGenerator::step() {
   loader_.step(catalog_);
   for (auto& [tag, run] : runs_) tend(tag, run);
   taker_.follow(runnable_catalog(), ready_shares());
-  election_.step(state(), followed_at_, follower_.holder());
+  if (!is_witness_) election_.step(state(), followed_at_, follower_.holder());
 }
 
 void JobGenerator::tend(RunTag tag, Run& run) {

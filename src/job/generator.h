@@ -59,6 +59,7 @@ class JobGenerator {
   GeneratorState state() const;
 
   const NodeId self_;
+  const bool is_witness_;
   GeneratorMachine& machine_;
   Loop& loop_ = machine_.loop();
   GeneratorLinks links_;

@@ -158,6 +158,13 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
   return Blob(std::move(whole));
 }
 
+std::map<NodeId, Member> counting_members(std::map<NodeId, Member> members) {
+  const auto awaited = std::ranges::find_if(
+      members, [](const auto& each) { return each.second.is_new && each.second.draining; });
+  if (awaited != members.end()) members.erase(awaited);
+  return members;
+}
+
 std::vector<NodeId> keepers_first(const std::map<NodeId, Member>& members, const std::string& id) {
   const auto ids = members | std::views::keys;
   std::vector<NodeId> order(ids.begin(), ids.end());
@@ -225,7 +232,7 @@ void JobFileUpload::send(Blob piece) {
       if (!answer.reply) note_failure(id);
     }
   }
-  await_all_but(std::max<size_t>(kCopiesAtOnce / (nodes_copy_ ? 2 : majority_of(keepers_)), 1) - 1);
+  await_all_but(std::max<size_t>(kCopiesAtOnce / (nodes_copy_ ? 2 : majority_of(nodes_.size())), 1) - 1);
   file_.bytes += piece.size();
   sending_.push_back(std::async(std::launch::async, &JobFileUpload::save, this, std::move(piece)));
 }
@@ -240,8 +247,8 @@ bool JobFileUpload::note_failure(NodeId node) {
 }
 
 std::string JobFileUpload::save(const Blob& piece) {
-  size_t wanted = majority_of(keepers_);
-  size_t spare = keepers_ - wanted;
+  size_t wanted = majority_of(nodes_.size());
+  size_t spare = nodes_.size() - wanted;
   std::string refusal;
   std::string piece_id = content_id(piece.view());
   std::vector<Member> untried = in_turn(nodes_, piece_id);

@@ -45,11 +45,15 @@ class JobFiles {
 /// Joins the pieces that `piece` gives for each id.
 Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece);
 
+/// Those of whom jobs need a majority: all but one machine that is being added, and has never served. Any
+/// majority of them overlaps any of all members.
+std::map<NodeId, Member> counting_members(std::map<NodeId, Member> members);
+
 /// A node's answer to `GetJobPiece`, where any other failure leaves that open.
 constexpr const char* kLacksPiece = "it lacks that piece";
 
-/// With `replicas`, so many nodes keep each piece of a run's devices, and others fetch it only to load it.
-/// Their majority then survives more failures than a stream does. All nodes keep the other files.
+/// With `replicas`, a majority keeps each piece of a run's devices, and at least so many nodes. Others fetch
+/// it only to load it. All nodes keep the other files.
 constexpr size_t kDeviceKeepers = 9;
 inline size_t device_keepers(const ClusterFile& cluster) {
   return cluster.replicas != 0 ? kDeviceKeepers : SIZE_MAX;
@@ -63,18 +67,14 @@ std::vector<NodeId> keepers_first(const std::map<NodeId, Member>& members, const
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
                      const std::string& id, std::set<NodeId>* lacking = nullptr);
 
-/// Writes a file to the cluster, a few pieces at a time. Each is saved on a majority of its keepers, or on
-/// others in their places. Once a record names it, the rest fetch it.
+/// Writes a file to the cluster, a few pieces at a time. Each is saved on a majority of the nodes, its
+/// keepers first. Once a record names it, the other keepers fetch it.
 class JobFileUpload {
  public:
   /// `client` must outlive this. If `nodes_copy`, each large piece is sent once, and goes on from that node.
   JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, RunTag run,
-                size_t keepers = SIZE_MAX, bool nodes_copy = false)
-      : client_(client),
-        nodes_(std::move(nodes)),
-        run_(run),
-        keepers_(std::min(keepers, nodes_.size())),
-        nodes_copy_(nodes_copy) {}
+                bool nodes_copy = false)
+      : client_(client), nodes_(counting_members(std::move(nodes))), run_(run), nodes_copy_(nodes_copy) {}
 
   /// These three throw `Error` if too many nodes refuse, and `Unavailable` if too few answer.
   void append(ByteView bytes);
@@ -95,7 +95,6 @@ class JobFileUpload {
   const ControlClient& client_;
   const std::map<NodeId, Member> nodes_;
   const RunTag run_;
-  const size_t keepers_;
   const bool nodes_copy_;
   std::mutex mutex_;
   std::set<NodeId> failed_;  ///< They are tried last. `mutex_` guards it.

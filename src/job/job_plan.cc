@@ -1,6 +1,7 @@
 #include "job/job_plan.h"
 
 #include "catalog/record.h"
+#include "job/stagger.h"
 #include "noise/generator.h"
 #include "rounds/window_size.h"
 #include "sweep/results/report.h"
@@ -177,8 +178,7 @@ RunRoom JobPlan::room(const std::string& owner, const std::vector<StreamSizes>& 
     if (entries[i].unlogged) continue;
     const StreamEntry& entry = entries[i].entry;
     auto& [in_all, largest] = room.users[entry.user.empty() ? owner : entry.user];
-    in_all =
-        static_cast<uint64_t>(std::min(in_all + double(entry.count) * by_entry.at(i).reserved_bytes, 1e15));
+    in_all = static_cast<uint64_t>(std::min(in_all + double(entry.count) * by_entry.at(i).most_bytes, 1e15));
     largest = std::max(largest, by_entry.at(i).most_bytes);
   }
   return room;
@@ -276,6 +276,18 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
   }
 } catch (const nlohmann::json::exception& error) {
   throw Error("the job's files are malformed: {}", error.what());
+}
+
+Round PlannedRun::rounds_due(uint32_t index, Duration age, uint64_t errors) const {
+  const StreamPlan& stream = streams.at(index).plan;
+  const std::optional<RoundClock> clock = stream.clock(Time());
+  if (!clock) return 0;
+  age -= stagger_of(index, streams.size());
+  for (const std::optional<double>& stop : {plan.seconds, stream.entry.stop_s}) {
+    if (stop) age = std::min(age, from_seconds(*stop));
+  }
+  errors += points[places[index].point].earlier.errors;
+  return std::min(clock->due_by(Time() + age), stream.rounds_of(stream.most_shots(errors)));
 }
 
 StreamRecord PlannedRun::wanted_stream(uint32_t index) const {

@@ -128,6 +128,9 @@ struct PlannedRun {
   /// Throws `Error` if the files make no sense.
   PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFile& read);
 
+  /// The rounds that a stream's clock has called for at that age of the run, if its point has so many new
+  /// errors.
+  Round rounds_due(uint32_t index, Duration age, uint64_t errors) const;
   /// What the catalog is asked to create.
   StreamRecord wanted_stream(uint32_t index) const;
 

@@ -2,7 +2,8 @@
 
 #include <ranges>
 
-#include "job/policy.h"
+#include "job/job_files.h"
+#include "job/lead/policy.h"
 #include "job/range_lease.h"
 #include "sweep/results/report.h"
 #include "sweep/unlogged.h"
@@ -206,11 +207,16 @@ std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<N
       progress.merge(answer.reply->progress[run]);
     }
   };
+  const auto has_majority = [&, members = counting_members(nodes)] {
+    const size_t heard =
+        std::ranges::count_if(members, [&](const auto& node) { return told.contains(node.first); });
+    return heard >= majority_of(members.size());
+  };
   ask_how_far(kGlanceTimeout);
-  if (told.size() < majority_of(nodes.size()) || !enough.are(told)) ask_how_far(kGatherTimeout);
+  if (!has_majority() || !enough.are(told)) ask_how_far(kGatherTimeout);
 
   // Each turn but the last drops a node.
-  for (RunCounts whole; told.size() >= majority_of(nodes.size());) {
+  for (RunCounts whole; has_majority();) {
     std::map<NodeId, std::future<JobSurvey>> replies;
     const Sightings sources = sources_of(told, whole);
     for (const auto& [node, wanted] : sources) {
@@ -290,9 +296,14 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
                      .client_cpu_seconds = counts.progress.generator_cpu_seconds};
   std::vector<StreamFigures> streams;
   double last_arrival_s = 0;
+  const Duration least_age = from_seconds(counts.progress.led_seconds.value_or(0));
   for (uint32_t i = 0; i < run.streams.size(); ++i) {
     const StreamFigures& figures = streams.emplace_back(figures_of(counts, i));
     outcome.streams.push_back(outcome_of(figures));
+    // The clock of a stream that has no generator goes on, though its cursor doesn't say so.
+    if (Round& due = outcome.streams.back().offers.due; !figures.done)
+      due = std::max(
+          due, run.rounds_due(i, least_age - LeadPolicy::kCursorsAge, logged[run.places[i].point].errors));
     outcome.making_delays.add(figures.making);
     outcome.clocked_seconds = std::max(outcome.clocked_seconds, figures.clocked_seconds);
     outcome.delivered_by_stop += figures.delivered_by_stop;

@@ -30,12 +30,13 @@ bool ends_a_long_window(const Windowing& windowing, Round shot_length, const Rou
 }
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     Origin origin, Open open, RunWorkers& workers)
+                     Origin origin, Open open, RunWorkers& workers, Workers* gap_workers)
     : name_(std::move(name)),
       plan_(std::move(plan)),
       checked_plan_(plan_),
       origin_(origin),
       working_(&workers.of(plan_.entry)),
+      finding_gaps_(gap_workers != nullptr ? gap_workers : &workers.of(plan_.entry)),
       bidding_(&workers.blocking) {
   checked_plan_.point = std::move(checkers_point);
   bidding_.post([this, open = std::move(open)] { bid(open); });
@@ -44,6 +45,7 @@ JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCou
 JobStream::~JobStream() {
   bidding_.stop();
   working_.stop();
+  finding_gaps_.stop();
   drop();
 }
 
@@ -133,6 +135,7 @@ void JobStream::start(Time now, const RunClock& clock) {
   figures_.moves += is_excused_ ? 1 : 0;
   producer_ = std::move(ends_.producer);
   reader_->save_cursors_from([this] { return make_cursor(); });
+  reader_->find_gaps_on(finding_gaps_);
   reader_->judge_only_if([this](const CorrectionBatch& batch) { return may_judge(batch); });
   reader_->set_stalled(!failure.empty());
   to_notify_ = &*reader_;
@@ -196,13 +199,15 @@ void JobStream::step(Time now) {
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
   if (offers.is_own_trouble) return give_up(offers.obstacle);
-  if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
+  if (!offers.obstacle.empty()) {
+    producer_->next();  // It throws if the stream is lost. Otherwise the next generator would meet the same.
+    return finish(offers.obstacle);
+  }
   on_acknowledged(offers.acknowledged);
   owed_from_ = offers.owed_from;
   last_ack_delay_ = offers.last_ack_delay;
   if (const std::optional<Time> since = reader_->waiting_since()) {
-    producer_->flush(
-        Duration::zero());  // It throws if it is known to be fenced, which an idle one may never be.
+    producer_->next();  // It throws if it is known to be fenced, which an idle one may never be.
     if (Clock::now() > *since + JobPolicy::kAwaitOwnRounds)
       return give_up("it has corrections of rounds that this generator didn't send");
   }
@@ -226,6 +231,7 @@ void JobStream::step(Time now) {
                            plan_.consumer_stalls(own_time(now) - clock_.start),
                        to_read);
   reader_->confirm(now);
+  if (plan_.entry.rate && is_saved) save_figures_if_stuck(now, offers.due, delivered);
   if (stage_ == Stage::kFeeding && offers.finished) {
     // The time ran out between two batches of a stream without a clock.
     if (const Position end = producer_->next();
@@ -239,6 +245,12 @@ void JobStream::step(Time now) {
   } else if (stage_ == Stage::kFeeding && released_at_) {
     stop_after_a_batch(now, offers);
   }
+}
+
+void JobStream::save_figures_if_stuck(Time now, Round due, Round delivered) {
+  if (now < last_look_.at + TakeoverPolicy::kCursorAge) return;
+  const Look before = std::exchange(last_look_, {now, due, delivered});
+  if (delivered == before.delivered && due != before.due) reader_->confirm_if_sound();
 }
 
 void JobStream::release(Time now) {
@@ -346,7 +358,7 @@ Round JobStream::hold_from(Time now) const {
   const double errors = leeway_->errors;
   const bool hears_lead = leeway_->hears_lead;
   const std::optional<RoundClock> clock = plan_.clock(clock_.start);
-  if (!clock) return errors > 0 || hears_lead ? UINT64_MAX : 0;
+  if (!clock) return errors > 0 ? UINT64_MAX : 0;
   const Deliveries seen = checker_->deliveries();
   const Round unstalled =
       clock->due_by(clock->due(seen.position.round + plan_.shot_length) + JobPolicy::kAheadOfCorrections);

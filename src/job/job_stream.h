@@ -46,9 +46,9 @@ class JobStream {
     bool is_takeover = false;          ///< Even with a baton.
   };
 
-  /// `workers` must last until this is over.
+  /// The workers must last until this is over.
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-            Open open, RunWorkers& workers);
+            Open open, RunWorkers& workers, Workers* gap_workers = nullptr);
   /// Waits for its tasks that are running, a bid among them.
   ~JobStream();
 
@@ -95,6 +95,8 @@ class JobStream {
   bool may_judge(const CorrectionBatch& batch) const;
   void on_acknowledged(Round end);
   void step(Time now);
+  /// The reader saves a cursor only if it has moved, and the figures travel in that.
+  void save_figures_if_stuck(Time now, Round due, Round delivered);
   /// These two are the steps of a release.
   void stop_after_a_batch(Time now, const Offers& offers);
   void end_when_drained(Time now);
@@ -123,6 +125,7 @@ class JobStream {
   const Time bid_at_ = Clock::now();
   /// Its own ways to the shared threads, so that it can end its tasks, and then be freed.
   Workers working_;
+  Workers finding_gaps_;
   Workers bidding_;
 
   std::atomic<Stage> stage_{Stage::kBidding};
@@ -141,6 +144,11 @@ class JobStream {
   Time served_at_;      ///< When its replicas were last known to save for it.
   Time progressed_at_;  ///< When they last had something to save.
   Round delivered_ = 0;
+  struct Look {
+    Time at;
+    Round due = 0;
+    std::optional<Round> delivered;
+  } last_look_;
   std::optional<Leeway> leeway_;
   Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;

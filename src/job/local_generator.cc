@@ -64,7 +64,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   JobFile save_result(const std::map<NodeId, Member>& nodes, RunTag run, ByteView result) override {
     const auto head = control_.ask<Catalog>(
         cluster_.node(self_), CatalogChange(NoChange{.without_streams = true}), LeadPolicy::kChangeTimeout);
-    JobFileUpload upload(control_, nodes, run, SIZE_MAX, /*nodes_copy=*/head.version >= ClusterVersion::k4);
+    JobFileUpload upload(control_, nodes, run, /*nodes_copy=*/head.version >= ClusterVersion::k4);
     upload.append(result);
     return upload.finish();
   }

@@ -57,6 +57,10 @@ struct JobPolicy {
   static constexpr double kLeaseSeconds = 0.25;
   /// Defects and rounds that a core is taken to do in a second, until a point has been timed.
   static constexpr double kWorkPerSecond = 10e6;
+  /// Its first leases are so many times shorter, in case that is wrong.
+  static constexpr double kDistrustOfEstimate = 100;
+  /// A generator then returns what it has.
+  static constexpr double kLongestLeaseSeconds = 1;
   /// A thread's leases cover the way to the lead and back.
   static constexpr uint32_t kLeasesPerCore = 5;
   /// A lease is dealt again after this, though its first result still counts.

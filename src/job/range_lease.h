@@ -21,7 +21,8 @@ struct RangeLease {
   bool urgent = false;      ///< It has been dealt before, so later ones are waiting for it.
   uint32_t split_size = 0;  ///< If not 0, it asks instead for the run of splitting whose number is `first`.
   uint32_t kept_failed_shots = 0;
-  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size, kept_failed_shots)
+  std::optional<double> split_cores;  ///< That all its user's runs of splitting may take on this machine.
+  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size, kept_failed_shots, split_cores)
 };
 
 /// What decoding some shots took and found, whether or not they came to count.

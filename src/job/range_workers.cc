@@ -13,23 +13,30 @@ namespace {
 
 /// Defects and rounds between two looks at `max_errors`.
 constexpr double kPartWork = 200e3;
+constexpr double kPartSeconds = 0.1;
 
 }  // namespace
 
 RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double shot_work,
                        RangeDecoder& decoder, const std::function<bool(const RangeEffort&)>& compares,
-                       const std::function<bool()>& gives_up) {
+                       const std::function<bool()>& gives_up, double most_seconds) {
   const auto clock = [] { return cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID); };
   const double start = clock();
   PrefixCount prefix(source, {{lease.first + lease.shots, lease.max_errors}}, {}, lease.kept_failed_shots);
   prefix.add_counted({.shots = lease.first});
   RangeEffort effort;
-  while (!prefix.is_done()) {
+  const bool is_sampled = suits_reference(source.device->model, source.shot_length);
+  for (double seconds = 0; !prefix.is_done() && seconds < most_seconds && !gives_up();
+       seconds = effort.cpu_seconds - effort.reference_cpu_seconds) {
     const uint64_t first = prefix.count().shots;
-    const ShotRange part{first, std::min<uint64_t>(std::ceil(kPartWork / shot_work), prefix.end() - first)};
+    // `shot_work` knows nothing of gaps, rivals or slow rules.
+    const double by_time =
+        seconds > 0 ? kPartSeconds / seconds * static_cast<double>(first - lease.first) : 1;
+    const ShotRange part{
+        first, std::min<uint64_t>(std::ceil(std::min(kPartWork / shot_work, by_time)), prefix.end() - first)};
     RangeOutcome outcome = decoder.decode(part);
     effort += {part.shots * source.shot_length, outcome.defects, outcome.unexplained * source.shot_length};
-    if (compares(effort)) {
+    if (is_sampled && compares(effort)) {
       const double before = clock();
       const auto [rounds, agrees] = decoder.compare_with_reference(
           outcome, RoundRandom::mix(Clock::now().time_since_epoch().count()), gives_up);
@@ -62,7 +69,8 @@ void RangeWorkers::add(Work work) {
 void RangeWorkers::keep_only(const std::map<RunTag, uint32_t>& runs) {
   splits_.keep_only(runs);
   const std::lock_guard lock(mutex_);
-  has_ended_ = !runs.contains(compared_run_);
+  runs_ = runs;
+  std::erase_if(queue_, [&](const auto& each) { return !runs.contains(each.second.lease.run); });
 }
 
 std::vector<RangeResult> RangeWorkers::take_results() {
@@ -84,7 +92,10 @@ void RangeWorkers::work(const std::stop_token& stop) {
     if (Clock::now() > added + JobPolicy::kLeaseLifetime) continue;  // It has been dealt again.
     // One thread at a time compares, within the share of all threads' time.
     const bool may_compare = !std::exchange(is_comparing_, true);
-    if (may_compare) compared_run_ = work.lease.run, has_ended_ = false;
+    const auto has_ended = [this, run = work.lease.run] {
+      const std::lock_guard guard(mutex_);
+      return !runs_.contains(run);
+    };
     const auto compares = [may_compare, all = total_](const RangeEffort& lease) {
       return may_compare && all.reference_cpu_seconds + lease.reference_cpu_seconds <=
                                 ReferenceSampler::kShareOfCpu * (all.cpu_seconds + lease.cpu_seconds);
@@ -96,8 +107,8 @@ void RangeWorkers::work(const std::stop_token& stop) {
       ShotSource source = point.shots.value();
       source.device = (*work.devices)[point.device];
       RangeDecoder decoder(source, work.devices->tables(point.device));
-      result.count = count_lease(work.lease, source, point.shot_work, decoder, compares,
-                                 [this] { return has_ended_.load(); });
+      result.count = count_lease(work.lease, source, point.shot_work, decoder, compares, has_ended,
+                                 JobPolicy::kLongestLeaseSeconds);
     } catch (const Error& error) {
       result.count.failure = error.what();
     } catch (const std::exception& error) {

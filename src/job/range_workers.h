@@ -8,11 +8,12 @@
 namespace seamgrid {
 
 /// Draws, decodes and checks a lease's shots on the calling thread. `compares` is asked before each part
-/// whether to compare one of its shots with the reference, and `gives_up` during that.
+/// whether to compare one of its shots with the reference, and `gives_up` then and during that. If that says
+/// so, or once they have taken `most_seconds`, it returns the shots so far.
 RangeCount count_lease(
     const RangeLease& lease, const ShotSource& source, double shot_work, RangeDecoder& decoder,
     const std::function<bool(const RangeEffort& so_far)>& compares,
-    const std::function<bool()>& gives_up = [] { return false; });
+    const std::function<bool()>& gives_up = [] { return false; }, double most_seconds = INFINITY);
 
 /// Counts leases at the lowest priority, so on the cores that streams leave free. For any threads.
 class RangeWorkers {
@@ -22,7 +23,7 @@ class RangeWorkers {
   explicit RangeWorkers(size_t threads);
 
   void add(Work work);
-  /// A comparison for any other run is dropped.
+  /// Work for any other run is dropped.
   void keep_only(const std::map<RunTag, uint32_t>& runs);
   std::vector<RangeResult> take_results();
   double cpu_seconds() const;
@@ -37,8 +38,7 @@ class RangeWorkers {
   std::vector<RangeResult> results_;
   RangeEffort total_;
   bool is_comparing_ = false;
-  RunTag compared_run_ = 0;
-  std::atomic<bool> has_ended_ = false;  ///< That run.
+  std::map<RunTag, uint32_t> runs_;  ///< That are active.
   std::vector<std::jthread> threads_;
 };
 

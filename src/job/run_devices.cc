@@ -38,7 +38,7 @@ void check_entry(const JobPlan& plan, size_t index, const std::shared_ptr<const 
   if (entry.unlogged) {
     if (needs_log({entry.entry, device, entry.shot_length}))
       throw Error("the job's plan has an unlogged point that needs the log");
-    // Leases and their parts are sized by it, and nothing ends one early.
+    // Leases and their parts are sized by it.
     if (!(std::abs(entry.shot_work / work_of_shot(device->model, entry.shot_length) - 1) < 0.01))
       throw Error("the job's plan misstates the work of a shot");
   } else if (!plan.sizes.empty()) {

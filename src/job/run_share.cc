@@ -42,6 +42,10 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
     counts.errors = counts.earlier_errors = point.earlier.errors;
     checkers_points_.push_back(std::make_shared<PointCounts>());
   }
+  for (const NamedPlan& stream : run_->streams) {
+    std::shared_ptr<Workers>& workers = gap_workers_[stream.name.user];
+    if (stream.plan.entry.gaps) workers = threads.gaps_of(stream.name.user);
+  }
   stream_counts_.resize(run_->points.size());
   for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];
   has_max_errors_ = std::ranges::any_of(run_->plan.entries, [](const JobPlan::Entry& each) {
@@ -181,8 +185,9 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
     if (is_ending_) throw Error("its run has ended");
     return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits, load);
   };
-  streams_[index] = std::make_shared<Held>(
-      stream.name, std::move(plan), checkers_points_[run_->places[index].point], origin, open, workers_);
+  streams_[index] =
+      std::make_shared<Held>(stream.name, std::move(plan), checkers_points_[run_->places[index].point],
+                             origin, open, workers_, gap_workers_.at(run_->streams[index].name.user).get());
   streams_[index]->baton = std::move(baton);
   set_leeways(Clock::now());
   spells_[index] = {};

@@ -30,11 +30,14 @@ struct SplitWorkers::Point {
 void SplitWorkers::add(const LeasedWork& work) {
   const RangeLease& lease = work.lease;
   const std::lock_guard lock(mutex_);
+  User& user = users_[work.run->points.at(lease.point).user];
+  user.cores = lease.split_cores.value_or(most_threads_);
   try {
-    while (threads_.size() < most_threads_)
-      threads_.emplace_back([this](const std::stop_token& stop) { this->work(stop); });
+    for (; user.threads < most_threads_ && static_cast<double>(user.threads) < std::max(user.cores, 1.0);
+         ++user.threads)
+      threads_.emplace_back([this, &user](const std::stop_token& stop) { this->work(user, stop); });
   } catch (const std::system_error& error) {
-    if (threads_.empty())
+    if (user.threads == 0)
       return spdlog::debug("a run of splitting is left for another machine: {}", error.what());
   }
   const auto sibling = tasks_.lower_bound({lease.run, lease.point, 0});
@@ -44,8 +47,8 @@ void SplitWorkers::add(const LeasedWork& work) {
     task = std::make_shared<Task>();
     task->lease = lease;
     task->point = has_sibling ? sibling->second->point : std::make_shared<Point>(work);
-    queue_.push_back(task);
-    added_.notify_one();
+    user.queue.push_back(task);
+    added_.notify_all();
   }
   task->wanted_until = Clock::now() + JobPolicy::kLeaseLifetime;
   if (task->result) results_.push_back(*task->result);
@@ -71,25 +74,38 @@ std::vector<RangeResult> SplitWorkers::take_results() {
 
 double SplitWorkers::cpu_seconds() const { return cpu_seconds_; }
 
-void SplitWorkers::work(const std::stop_token& stop) {
+bool SplitWorkers::charge(User& user, double seconds) {
+  constexpr Duration kLongestSaving = 2 * JobPolicy::kVisitEvery;
+  cpu_seconds_ += seconds;
+  const std::lock_guard lock(mutex_);
+  const Time now = Clock::now();
+  const double earned = user.cores * to_seconds(now - std::exchange(user.credited_at, now));
+  user.credit = std::min(user.credit + earned - seconds, user.cores * to_seconds(kLongestSaving));
+  return user.credit > 0;
+}
+
+void SplitWorkers::work(User& user, const std::stop_token& stop) {
   set_thread_rank(ThreadRank::kSpare);
-  for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !queue_.empty(); });) {
-    const std::shared_ptr task = std::move(queue_.front());
-    queue_.pop_front();
+  for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !user.queue.empty(); });) {
+    const std::shared_ptr task = std::move(user.queue.front());
+    user.queue.pop_front();
     lock.unlock();
-    std::optional<RangeResult> result = run(*task, stop);
+    std::optional<RangeResult> result = run(user, *task, stop);
     lock.lock();
     task->result = std::move(result);
     if (!task->result) tasks_.erase({task->lease.run, task->lease.point, task->lease.first});
   }
 }
 
-std::optional<RangeResult> SplitWorkers::run(const Task& task, const std::stop_token& stop) try {
+std::optional<RangeResult> SplitWorkers::run(User& user, const Task& task, const std::stop_token& stop) try {
   double noted = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
   const auto gives_up = [&] {
-    const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
-    cpu_seconds_ += now - std::exchange(noted, now);
-    return stop.stop_requested() || task.is_unwanted();
+    constexpr Duration kRest = std::chrono::milliseconds(20);
+    for (; !stop.stop_requested() && !task.is_unwanted(); std::this_thread::sleep_for(kRest)) {
+      const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+      if (charge(user, now - std::exchange(noted, now))) return false;
+    }
+    return true;
   };
   const auto outcome = task.point->built().run({task.lease.first, task.lease.split_size}, gives_up);
   return outcome ? std::optional(RangeResult{task.lease, {}, outcome}) : std::nullopt;

@@ -14,8 +14,9 @@ struct LeasedWork {
   std::shared_ptr<const RunDevices> devices;
 };
 
-/// Does the runs that `SplitDealer` gives a generator, at the lowest priority. They are long, so they have
-/// threads of their own, and hold up no count. For any threads.
+/// Does the runs that `SplitDealer` gives a generator, at the lowest priority. They are long, so each user's
+/// have threads of their own, and hold up nothing else. They rest so as to keep to their `split_cores`. For
+/// any threads.
 class SplitWorkers {
  public:
   /// They start with the first work.
@@ -40,9 +41,19 @@ class SplitWorkers {
     bool is_unwanted() const { return Clock::now() > wanted_until.load(); }
   };
 
+  struct User {
+    std::deque<std::shared_ptr<Task>> queue;
+    size_t threads = 0;
+    double cores = 0;
+    double credit = 0;  ///< CPU seconds.
+    Time credited_at = Clock::now();
+  };
+
   void drop_unwanted();
-  void work(const std::stop_token& stop);
-  std::optional<RangeResult> run(const Task& task, const std::stop_token& stop);
+  /// Returns whether the user has credit left.
+  bool charge(User& user, double seconds);
+  void work(User& user, const std::stop_token& stop);
+  std::optional<RangeResult> run(User& user, const Task& task, const std::stop_token& stop);
 
   const size_t most_threads_;
   std::atomic<double> cpu_seconds_ = 0;
@@ -50,7 +61,7 @@ class SplitWorkers {
   std::condition_variable_any added_;
   /// By run, point and number. Invariant: each is queued, under way or has its result.
   std::map<std::tuple<RunTag, uint32_t, uint64_t>, std::shared_ptr<Task>> tasks_;
-  std::deque<std::shared_ptr<Task>> queue_;
+  std::map<std::string, User> users_;
   std::vector<RangeResult> results_;
   std::vector<std::jthread> threads_;
 };

@@ -141,7 +141,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 
-  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), cluster.cluster(), before.catalog,
+  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), before.catalog,
                                [&](const std::string& line) { status.show(line); });
   JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
   upload.append(bytes_of(write_record(plan, plan.needs())));

@@ -232,8 +232,11 @@ TEST(GreyStories, EndWithAnUndisturbedRunsCounts) {
 TEST(GreyStories, SoDoThoseOfBusyCells) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   Counters moves{{kShed, 0}};
+  const auto lacks_a_kind = [&] {
+    return std::ranges::any_of(moves, [](const auto& kind) { return kind.second == 0; });
+  };
   for (uint64_t seed = first;
-       seed < first + setting("SEAMGRID_SEEDS", 1) || (moves[kShed] == 0 && seed < first + 50); ++seed)
+       seed < first + setting("SEAMGRID_SEEDS", 1) || (lacks_a_kind() && seed < first + 50); ++seed)
     run_grey_story(seed,
                    {.nodes = 6, .replicas = 3, .units = {.count = 1, .per_defect = 0us, .per_round = 500us}},
                    18, moves);

@@ -22,7 +22,7 @@ constexpr double kBottom = 252;
 struct Dot {
   double x = 0;
   double errors = 0;
-  double shots = 0;
+  double shots = 0;  ///< That were kept.
 
   double rate() const { return errors / shots; }
   /// Two standard errors, as a factor. It is for the eye: `job show` has the interval.
@@ -35,7 +35,8 @@ std::vector<Curve> curves_with_errors(const nlohmann::ordered_json& points) {
   std::vector<Curve> curves;
   std::map<std::string, size_t> index_of;
   for (const auto& point : points) {
-    const Dot dot{point.at("x"), point.at("errors"), point.at("shots")};
+    const Dot dot{point.at("x"), point.at("errors"),
+                  point.at("shots").get<double>() - point.value("discards", 0.0)};
     if (dot.errors == 0 || dot.errors > dot.shots) continue;
     const auto [index, is_new] = index_of.try_emplace(point.at("curve"), curves.size());
     if (is_new) curves.emplace_back(index->first, std::vector<Dot>());

@@ -5,16 +5,26 @@
 #include <cmath>
 
 #include "catalog/record.h"
+#include "job/range_lease.h"
 
 namespace seamgrid {
 namespace {
+
+uint64_t discards_of(const PointProgress& point) {
+  if (point.unlogged.size() != 0) return unpack<RangeCount>(point.unlogged.view()).tally.discards;
+  return point.logged.size() != 0 ? unpack<Tally>(point.logged.view()).discards : 0;
+}
 
 void add_progress(const JobProgress& progress, const JobCurves& curves, nlohmann::ordered_json& job) {
   for (size_t i = 0; i < std::min(progress.points.size(), curves.points.size()); ++i) {
     const auto& [curve, x] = curves.points[i];
     const PointProgress& point = progress.points[i];
     if (std::isfinite(x))
-      job["points"].push_back({{"curve", curve}, {"x", x}, {"shots", point.shots}, {"errors", point.errors}});
+      job["points"].push_back({{"curve", curve},
+                               {"x", x},
+                               {"shots", point.shots},
+                               {"errors", point.errors},
+                               {"discards", discards_of(point)}});
   }
   const PointProgress total = progress.total();
   job.update({{"x_name", curves.x_name}, {"shots", total.shots}, {"errors", total.errors}});

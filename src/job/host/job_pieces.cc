@@ -44,9 +44,9 @@ void JobPieces::step(const Catalog& catalog, bool has_changed, bool is_current) 
 }
 
 bool JobPieces::keeps(const std::map<NodeId, Member>& members, const std::string& device_piece) const {
-  return members.size() <= device_keepers_ ||
-         std::ranges::count(keepers_first(members, device_piece) | std::views::take(device_keepers_),
-                            self_) != 0;
+  const size_t keepers = std::max(device_keepers_, majority_of(members.size()));
+  return members.size() <= keepers ||
+         std::ranges::count(keepers_first(members, device_piece) | std::views::take(keepers), self_) != 0;
 }
 
 void JobPieces::review(const Catalog& catalog, bool is_current) {

@@ -76,7 +76,7 @@ void JobStore::put(const Caller& caller, const PutJobPiece& put) {
   });
   const bool is_user = caller.role == Caller::Role::kUser;
   if (is_named && is_user) throw Error("that run has been submitted already");
-  if (!is_named) {  // A result is small, and once it is saved the run's models go.
+  if (!is_named) {  // A result was allowed for when its run was added.
     const uint64_t room = files_.room();
     if (room == 0) throw Unavailable("its disk is too full for another job");
     const std::lock_guard lock(mutex_);
@@ -93,8 +93,9 @@ void JobStore::put(const Caller& caller, const PutJobPiece& put) {
     }
     if (const uint64_t share = (room + submitted + held) / kDiskShares; submitted + held + cost > share) {
       throw Error(
-          "the models of user {}'s unfinished jobs and uploads would take over {} MiB, a quarter of the room "
-          "on a node's disk; wait for some, or free the disk",
+          "the models and results of user {}'s jobs and uploads would take over {} MiB, a quarter of the "
+          "room "
+          "on a node's disk; wait for or delete some, or free the disk",
           caller.user, share >> 20);
     }
     uploads_.try_emplace(put.run, Upload{caller.user}).first->second.bytes += cost;

@@ -7,6 +7,7 @@
 
 #include "base/pack.h"
 #include "base/process.h"
+#include "job/host/local_witness.h"
 #include "job/host/policy.h"
 
 namespace seamgrid {
@@ -73,12 +74,20 @@ Duration GeneratorKeeper::step() try {
   if (ended || is_hung) no_lead_until_ = now + HostPolicy::kNoLeadAfterEnd;
   if (is_wanted) bound_log(directory_ / kLog);
   if (!is_wanted || is_hung) stop();
+  if (!is_wanted) witness_.reset();
+  if (is_wanted && generator_ == 0 && !witness_ && !problem().empty()) stand_in();
   if (is_wanted && generator_ == 0 && now >= next_start_) start();
   return HostPolicy::kKeeperStep;
 } catch (const std::exception& error) {
   spdlog::warn("can't start the generator: {}", error.what());
   note_failure(fmt::format("can't start: {}", error.what()));
   return HostPolicy::kRestartEvery;
+}
+
+void GeneratorKeeper::stand_in() try {
+  witness_ = start_witness(setup_());
+} catch (const std::exception& error) {
+  spdlog::debug("can't answer for the generator: {}", error.what());
 }
 
 void GeneratorKeeper::start() {
@@ -92,6 +101,7 @@ void GeneratorKeeper::start() {
   generator_ = spawn({.program = "/proc/self/exe",
                       .arguments = {"generator", directory_ / "generator.setup"},
                       .log = directory_ / kLog});
+  witness_.reset();  // The node has a link for only one.
 }
 
 void GeneratorKeeper::stop() {

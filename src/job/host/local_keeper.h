@@ -24,6 +24,7 @@ class GeneratorKeeper {
  private:
   Duration step();
   void note_failure(std::string failure);
+  void stand_in();
   void start();
   void stop();
 
@@ -38,6 +39,7 @@ class GeneratorKeeper {
 
   // The thread's.
   pid_t generator_ = 0;
+  std::shared_ptr<void> witness_;  ///< Between the tries of a generator that keeps failing.
   Time next_start_;
   Time ends_again_until_;
   Time no_lead_until_;

@@ -20,7 +20,9 @@ struct GeneratorSetup {
   std::string data_dir;
   /// It doesn't lead for so long. One that keeps dying must leave another the time to take over.
   uint32_t lead_after_ms = 0;
-  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir, lead_after_ms)
+  /// It stands in for one that can't run. It only votes, accepts leads and has their counts saved.
+  bool is_witness = false;
+  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir, lead_after_ms, is_witness)
 };
 
 /// It comes at each of the host's steps.

@@ -28,7 +28,9 @@ void Lead::step(const GeneratorState& state) {
     }
     if (!counts) continue;
     run.count();
-    run.note_pace(roster_.pace_of(tag), roster_.share_of_decoding(tag));
+    RunPace pace = roster_.pace_of(tag);
+    pace.backlog = std::max(pace.backlog, run.backlog_by_cursors(roster_.open_streams(tag)));
+    run.note_pace(std::move(pace), roster_.share_of_decoding(tag));
   }
   const bool is_opening = std::ranges::any_of(
       catalog_->jobs, [](const auto& job) { return job.second.current().state == RunState::kOpening; });
@@ -51,8 +53,8 @@ void Lead::follow(const GeneratorState& state, Time now) {
   catalog_ = state.catalog;
   roster_.follow(catalog_, now);
   errands_.follow(state.revision);
-  std::erase_if(contacts_, [&](const auto& node) { return !catalog_->members.contains(node.first); });
-  for (const auto& [node, member] : catalog_->members) contacts_.try_emplace(node);
+  std::erase_if(contacts_, [&](const auto& node) { return !roster_.members().contains(node.first); });
+  for (const auto& [node, member] : roster_.members()) contacts_.try_emplace(node);
   for (auto at = runs_.begin(); at != runs_.end();) {
     if (state.runs.contains(at->first)) {
       ++at;

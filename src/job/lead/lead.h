@@ -66,7 +66,7 @@ class Lead {
   Roster roster_;
   RangeDealer dealer_;
   LedRuns runs_;                        ///< Invariant: each is active in `catalog_`.
-  std::map<NodeId, Contact> contacts_;  ///< Invariant: the members of `catalog_`.
+  std::map<NodeId, Contact> contacts_;  ///< Invariant: the members of `roster_`.
   uint64_t visits_ = 0;
   Setbacks setbacks_;
   Errands errands_;

@@ -95,6 +95,32 @@ std::map<uint32_t, double> LedRun::reach_of_late_points() const {
   return reach;
 }
 
+Round LedRun::backlog_by_cursors(size_t fed_streams) const {
+  const Duration age = from_seconds(seconds_.value_or(0)) - LeadPolicy::kCursorsAge;
+  struct Sums {
+    Round due = 0;
+    Round read = 0;
+    Round counted = 0;  ///< That has the streams whose replicas are all away.
+  };
+  std::map<uint32_t, Sums> by_point;
+  size_t unfinished = 0;
+  for (uint32_t index = 0; index < planned_->streams.size(); ++index) {
+    const auto seen = counts_.streams.find(index);
+    const StreamSighting stream = seen != counts_.streams.end() ? seen->second : StreamSighting();
+    const PointProgress& point = counts_.progress.points[planned_->places[index].point];
+    Sums& sums = by_point[planned_->places[index].point];
+    sums.due +=
+        std::max(stream.round, stream.cursor.done ? 0 : planned_->rounds_due(index, age, point.errors));
+    sums.read += stream.round;
+    sums.counted = point.shots * planned_->streams[index].plan.shot_length;
+    unfinished += stream.cursor.done ? 0 : 1;
+  }
+  Round backlog = 0;
+  for (const auto& [point, sums] : by_point)
+    backlog += sums.due - std::min(sums.due, std::max(sums.read, sums.counted));
+  return unfinished > fed_streams ? backlog : 0;
+}
+
 void LedRun::count() {
   ++countings_;
   const double elapsed = seconds_.value_or(0);

@@ -32,6 +32,8 @@ class LedRun {
   std::optional<double> seconds() const { return seconds_; }
   double led_seconds() const { return counts_.progress.led_seconds.value_or(0); }
   bool has_finished() const;
+  /// Generators tell only the backlog of streams that they feed. If there are others, this is that of all.
+  Round backlog_by_cursors(size_t fed_streams) const;
 
   /// How often it has been counted.
   uint64_t countings() const { return countings_; }

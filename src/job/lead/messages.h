@@ -47,7 +47,8 @@ struct GeneratorReport {
   uint64_t unread_room = 0;  ///< See `HostNews`.
   double cpu_seconds = 0;    ///< Without its ranges'.
   bool is_slow = false;      ///< See `NodeReport`.
-  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow)
+  bool is_witness = false;   ///< See `GeneratorSetup`.
+  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness)
 };
 
 /// From a lead, which has one under way to each generator at most. It is answered with `VisitReply`.

@@ -44,7 +44,9 @@ RangeLease LeasedPoint::deal(Time now) {
   const bool is_again = again != ranges_.end();
   const uint64_t first = is_again ? again->first : dealt();
   Range& range = ranges_[first];
-  if (!is_again) range.shots = std::clamp(JobPolicy::kLeaseSeconds / seconds_per_shot(), 1.0, 1e12);
+  const double seconds =
+      JobPolicy::kLeaseSeconds / (prefix_.count().shots == 0 ? JobPolicy::kDistrustOfEstimate : 1);
+  if (!is_again) range.shots = std::clamp(seconds / seconds_per_shot(), 1.0, 1e12);
   range.deal_again_at = now + JobPolicy::kLeaseLifetime;
   return {run_,
           index_,
@@ -148,7 +150,11 @@ void RangeDealer::give_credit(Node& node, const Taker& taker, Time now) {
 
 std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::string, uint32_t>& weights,
                                           Time now) {
-  std::vector<RangeLease> leases = splits_.deal(taker, weights, now);
+  std::set<std::string> counting;
+  for (const auto& [key, point] : points_) {
+    if (taker.runs.contains(key.first) && !point.leased.is_done()) counting.insert(point.user);
+  }
+  std::vector<RangeLease> leases = splits_.deal(taker, weights, now, counting);
   age_shares(now);
   const uint32_t most = taker.cores * JobPolicy::kLeasesPerCore;
   Node& node = nodes_.try_emplace(taker.node, Node{2 * taker.cores}).first->second;
@@ -179,8 +185,10 @@ std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::strin
     const double seconds = static_cast<double>(lease.shots) * point->leased.seconds_per_shot();
     node.held[{{lease.run, lease.point}, lease.first}] = {now, seconds};
     if (node.credit.contains(point->user)) node.credit.at(point->user) -= seconds;
-    point->had += seconds;
-    had_by_user_[point->user] += seconds;
+    // However short it is, it takes one of the node's places.
+    const double charge = std::max(seconds, JobPolicy::kLeaseSeconds);
+    point->had += charge;
+    had_by_user_[point->user] += charge;
     if (!point->leased.wants_lease(now)) std::erase(user->second, point);
     if (user->second.empty() || !has_credit(point->user)) wanting.erase(user);
   }
@@ -188,7 +196,7 @@ std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::strin
 }
 
 void RangeDealer::on_result(NodeId from, const RangeResult& result) {
-  if (result.lease.split_size != 0) return splits_.on_result(from, result);
+  if (result.lease.split_size != 0) return splits_.on_result(result);
   const PointKey key{result.lease.run, result.lease.point};
   const auto point = points_.find(key);
   if (point != points_.end()) point->second.leased.on_result(result);

@@ -196,5 +196,17 @@ TEST(CountLease, AddsUpToWhatOneMachineCounts) {
   EXPECT_EQ(sum.effort.wrong, 0);
 }
 
+TEST(CountLease, ReturnsWhatItHasOnceItsTimeOrItsRunIsOver) {
+  const StreamPlan plan = small_plan(10, std::nullopt);
+  const ShotSource source{plan.device, kDefaultRule, plan.shot_length, plan.key};
+  const KernelModel tables(plan.device->model);
+  RangeDecoder decoder(source, tables);
+  const RangeLease endless{.shots = uint64_t{1} << 40};
+  const auto never = [](const auto&...) { return false; };
+  EXPECT_GT(count_lease(endless, source, 1000, decoder, never, never, 0.01).tally.shots, 0);
+  int parts = 0;
+  EXPECT_GT(count_lease(endless, source, 1000, decoder, never, [&] { return parts++ == 2; }).tally.shots, 1);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -3,19 +3,21 @@
 #include <cmath>
 #include <ranges>
 
+#include "job/job_files.h"
 #include "job/lead/policy.h"
 
 namespace seamgrid {
 
 void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time now) {
+  if (catalog != catalog_) members_ = counting_members(catalog->members);
   catalog_ = std::move(catalog);
   std::erase_if(present_, [&](const auto& node) {
-    return !catalog_->members.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
+    return !members_.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
   });
 }
 
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
-  SG_CHECK(catalog_->members.contains(node));
+  SG_CHECK(members_.contains(node));
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
   const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
   if (accepted) present_[node].accepted_at = now;
@@ -42,9 +44,19 @@ std::vector<const RunReport*> Roster::ready_for(RunTag run) const {
   return ready;
 }
 
+size_t Roster::open_streams(RunTag run) const {
+  size_t open = 0;
+  for (const RunReport* report : ready_for(run)) open += report->open_streams;
+  return open;
+}
+
+size_t Roster::workers() const {
+  return std::ranges::count_if(present_, [](const auto& node) { return !node.second.report.is_witness; });
+}
+
 double Roster::cores() const {
   double cores = 0;
-  for (const auto& [id, node] : present_) cores += node.report.load.cores;
+  for (const auto& [id, node] : present_) cores += node.report.is_witness ? 0 : node.report.load.cores;
   return cores;
 }
 
@@ -118,7 +130,7 @@ std::map<uint32_t, std::string> Roster::hopeless_streams(RunTag run) const {
       size_t failing = 0;
       for (const NodeId replica : failure.replicas) {
         const RunReport* const other = find(replica, run);
-        here += present_.contains(replica) ? 1 : 0;
+        here += present_.contains(replica) && !report_of(replica)->is_witness ? 1 : 0;
         failing +=
             other != nullptr && (!other->failure.empty() || other->stream_failures.contains(index)) ? 1 : 0;
       }

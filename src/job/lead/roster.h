@@ -22,11 +22,16 @@ class Roster {
   void on_lost(NodeId node) { present_.erase(node); }
 
   size_t size() const { return present_.size(); }
-  bool is_majority(size_t nodes) const { return nodes >= majority_of(catalog_->members.size()); }
+  bool is_majority(size_t nodes) const { return nodes >= majority_of(members_.size()); }
+  /// See `counting_members`.
+  const std::map<NodeId, Member>& members() const { return members_; }
   /// Null unless it is present.
   const GeneratorReport* report_of(NodeId node) const;
   /// Of those that have loaded the run.
   std::vector<const RunReport*> ready_for(RunTag run) const;
+  size_t open_streams(RunTag run) const;
+  /// Those that are no witnesses.
+  size_t workers() const;
 
   double cores() const;
   /// Without its cores and its time left.
@@ -54,6 +59,7 @@ class Roster {
   const RunReport* find(NodeId node, RunTag run) const;
 
   std::shared_ptr<const JobCatalog> catalog_;
+  std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
 };

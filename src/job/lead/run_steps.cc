@@ -108,14 +108,13 @@ void RunSteps::create_streams(const PlannedRun& planned, const RunNeeds& needs) 
 
 void RunSteps::start_when_open(const PlannedRun& planned, Time now) {
   const std::vector<const RunReport*> ready = roster_.ready_for(planned.tag);
-  size_t open = 0;
-  for (const RunReport* report : ready) open += report->open_streams;
+  const size_t open = roster_.open_streams(planned.tag);
   const bool are_all_open = !ready.empty() && open >= planned.streams.size();
   if (!are_all_open && !roster_.is_majority(ready.size())) return;
   Watch& watch = watches_.at(planned.tag);
   if (!watch.opened_at || open > watch.most_open)
     std::tie(watch.opened_at, watch.most_open) = std::pair(now, open);
-  if ((!are_all_open || ready.size() < roster_.size() ||
+  if ((!are_all_open || ready.size() < roster_.workers() ||
        std::ranges::any_of(ready, &RunReport::is_loading)) &&
       now < *watch.opened_at + LeadPolicy::kWaitForStandbys)
     return;

@@ -10,6 +10,23 @@ namespace {
 /// The run that all others wait for is dealt again once it has taken this many times the usual.
 constexpr double kPatience = 3;
 constexpr double kMostRunsPerCore = 16;
+/// Cores are shared out in so many parts.
+constexpr uint32_t kSlicesPerCore = 64;
+
+/// One user's work without a clock on one machine, in cores.
+struct Account {
+  double weight = 1;
+  double limit = INFINITY;
+  double held = 0;  ///< The load of her runs of splitting.
+  double splitting = 0;
+  double counting = 0;
+  bool may_split = false;  ///< More than she does.
+  bool may_count = false;
+
+  double total() const { return splitting + counting; }
+  /// The next slice goes to the least.
+  double rank() const { return (may_split || may_count) && total() < limit ? total() / weight : INFINITY; }
+};
 
 }  // namespace
 
@@ -20,13 +37,13 @@ double SplitDealer::Point::load() const {
              : std::clamp(seconds / to_seconds(2 * JobPolicy::kVisitEvery), 1 / kMostRunsPerCore, 1.0);
 }
 
-std::optional<uint64_t> SplitDealer::Point::next_for(NodeId node, Time now) const {
+std::optional<uint64_t> SplitDealer::Point::next_for(NodeId node) const {
   const uint64_t first = prefix.tally().finished;
   const auto [begin, end] = held.equal_range(first);
   const double wait = (to_seconds(JobPolicy::kLeaseLifetime) + kPatience * prefix.tally().run_seconds) *
                       static_cast<double>(held.count(first));
   const auto is_late = [&](const auto& each) {
-    return each.second.node != node && to_seconds(now - each.second.since) > wait;
+    return each.second.node != node && each.second.served > wait;
   };
   if (wants(first) && std::all_of(begin, end, is_late)) return first;
   for (uint64_t number = first + 1; number <= std::max(dealt, first + 1); ++number) {
@@ -44,7 +61,6 @@ void SplitDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& poin
 
 void SplitDealer::remove_run(RunTag run) {
   std::erase_if(points_, [&](const auto& point) { return point.first.first == run; });
-  if (points_.empty()) last_runs_.clear();
 }
 
 bool SplitDealer::is_done(RunTag run) const {
@@ -62,9 +78,10 @@ double SplitDealer::seconds_left(RunTag run, uint32_t index) const {
   const Point& point = points_.at({run, index});
   const SplitTally& tally = point.prefix.tally();
   if (!point.wants(tally.finished)) return 0;
-  if (!tally.is_sized || point.held.empty() || tally.run_seconds == 0) return INFINITY;
-  return point.prefix.runs_left() * tally.run_seconds /
-         (point.load() * static_cast<double>(point.held.size()));
+  double cores = 0;
+  for (const auto& [number, holding] : point.held) cores += point.load() * holding.pace;
+  if (!tally.is_sized || cores == 0 || tally.run_seconds == 0) return INFINITY;
+  return point.prefix.runs_left() * tally.run_seconds / cores;
 }
 
 void SplitDealer::adopt(RunTag run, uint32_t index, const RangeCount& saved) {
@@ -73,62 +90,81 @@ void SplitDealer::adopt(RunTag run, uint32_t index, const RangeCount& saved) {
   if (saved.split) point.prefix.adopt(*saved.split);
 }
 
-std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights,
-                                          Time now) {
-  std::vector<RangeLease> leases;
-  double free = taker.cores;
-  std::map<std::string, double> here;  // Cores, by user.
-  std::map<std::string, double> anywhere;
-  const auto tell = [&](const PointKey& key, const Point& point, uint64_t number, Holding& holding) {
-    holding.told_at = now;
-    leases.push_back(
-        {.run = key.first, .point = key.second, .first = number, .split_size = point.prefix.tally().size});
-    free -= point.load();
-    here[point.user] += point.load();
+double SplitDealer::add_holding(const LeaseTaker& taker, const std::string& user, Time now) {
+  const auto share_of = [](const Point& point) {
+    return std::pair(point.load() * static_cast<double>(point.held.size()), point.prefix.tally().seconds);
   };
+  Point* best = nullptr;
+  for (auto& [key, point] : points_) {
+    if (point.user == user && taker.runs.contains(key.first) &&
+        (best == nullptr || share_of(point) < share_of(*best)) && point.next_for(taker.node))
+      best = &point;
+  }
+  if (best == nullptr) return 0;
+  const uint64_t number = best->next_for(taker.node).value();
+  best->dealt = std::max(best->dealt, number + 1);
+  best->held.emplace(number, Holding{taker.node, now});
+  return best->load();
+}
+
+std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights,
+                                          Time now, const std::set<std::string>& counting) {
+  std::map<std::string, Account> accounts;
   for (auto& [key, point] : points_) {
     std::erase_if(point.held, [&, &key = key, &point = point](const auto& each) {
       const auto& [number, holding] = each;
       return !point.wants(number) || now > holding.told_at + JobPolicy::kLeaseLifetime ||
              (holding.node == taker.node && !taker.runs.contains(key.first));
     });
+    Account& account = accounts[point.user];
+    account.may_split = true;
+    for (const auto& [number, holding] : point.held)
+      account.held += holding.node == taker.node ? point.load() : 0;
+  }
+  if (accounts.empty()) return {};
+  for (const std::string& user : counting) accounts[user].may_count = true;
+  for (auto& [user, account] : accounts) {
+    if (weights.contains(user)) account.weight = weights.at(user);
+    if (taker.most_cores.contains(user)) account.limit = taker.most_cores.at(user);
+  }
+
+  for (uint32_t slices = taker.cores * kSlicesPerCore; slices != 0;) {
+    auto& [user, account] =
+        *std::ranges::min_element(accounts, {}, [](const auto& each) { return each.second.rank(); });
+    if (std::isinf(account.rank())) break;
+    const bool splits = account.may_split && (!account.may_count || account.splitting <= account.counting);
+    if (splits && account.splitting >= account.held) {
+      const double load = add_holding(taker, user, now);
+      account.held += load;
+      account.may_split = load != 0;
+      continue;
+    }
+    (splits ? account.splitting : account.counting) +=
+        std::min(1.0 / kSlicesPerCore, account.limit - account.total());
+    --slices;
+  }
+
+  std::vector<RangeLease> leases;
+  for (auto& [key, point] : points_) {
+    const Account& account = accounts.at(point.user);
     for (auto& [number, holding] : point.held) {
-      anywhere[point.user] += point.load();
-      if (holding.node == taker.node) tell(key, point, number, holding);
+      if (holding.node != taker.node) continue;
+      holding.served += holding.pace * to_seconds(now - std::exchange(holding.told_at, now));
+      holding.pace = std::min(account.splitting / account.held, 1.0);
+      leases.push_back({.run = key.first,
+                        .point = key.second,
+                        .first = number,
+                        .split_size = point.prefix.tally().size,
+                        .split_cores = account.splitting});
     }
   }
-  const auto is_within_limit = [&](const Point& point) {
-    const auto limit = taker.most_cores.find(point.user);
-    if (limit == taker.most_cores.end() || here[point.user] + point.load() <= limit->second) return true;
-    const LastRun& last = last_runs_[{taker.node, point.user}];
-    return here[point.user] == 0 && last.seconds < limit->second * to_seconds(now - last.since);
-  };
-  const auto share_of = [&](const Point& point) {
-    const auto weight = weights.find(point.user);
-    return std::tuple(anywhere[point.user] / (weight != weights.end() ? weight->second : 1),
-                      point.load() * static_cast<double>(point.held.size()), point.prefix.tally().seconds);
-  };
-  while (free > 0) {
-    auto best = points_.end();
-    for (auto at = points_.begin(); at != points_.end(); ++at) {
-      const Point& point = at->second;
-      if (taker.runs.contains(at->first.first) &&
-          (best == points_.end() || share_of(point) < share_of(best->second)) && is_within_limit(point) &&
-          point.next_for(taker.node, now))
-        best = at;
-    }
-    if (best == points_.end()) break;
-    Point& point = best->second;
-    const uint64_t number = point.next_for(taker.node, now).value();
-    point.dealt = std::max(point.dealt, number + 1);
-    anywhere[point.user] += point.load();
-    tell(best->first, point, number, point.held.emplace(number, Holding{taker.node, now})->second);
+  for (const std::string& user : counting) {
+    if (!leases.empty()) taker.most_cores[user] = accounts.at(user).counting;
   }
-  for (auto& [user, cores] : taker.most_cores) cores = std::max(0.0, cores - here[user]);
   return leases;
 }
 
-void SplitDealer::on_result(NodeId from, const RangeResult& result) {
+void SplitDealer::on_result(const RangeResult& result) {
   const RangeLease& lease = result.lease;
   const auto found = points_.find({lease.run, lease.point});
   if (found == points_.end()) return;
@@ -137,9 +173,6 @@ void SplitDealer::on_result(NodeId from, const RangeResult& result) {
   if (!result.split) return;
   point.prefix.add({lease.first, lease.split_size}, *result.split);
   point.dealt = std::max(point.dealt, lease.first + 1);  // It may be an earlier lead's.
-  for (auto [at, end] = point.held.equal_range(lease.first); at != end; ++at) {
-    if (at->second.node == from) last_runs_[{from, point.user}] = {at->second.since, result.split->seconds};
-  }
 }
 
 }  // namespace seamgrid

@@ -22,17 +22,20 @@ class SplitDealer {
   /// Goes on from what another lead has saved, if that is more.
   void adopt(RunTag run, uint32_t point, const RangeCount& saved);
 
-  /// All that the taker holds from now on. A user who isn't in `weights` has 1. It takes what they use from
-  /// the users' `most_cores`.
-  std::vector<RangeLease> deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights, Time now);
-  void on_result(NodeId from, const RangeResult& result);
+  /// All that the taker holds from now on. Its cores go by weight to the users who split or are `counting`,
+  /// and one who isn't in `weights` has 1. Runs past their user's share are slowed, and lose nothing. If any
+  /// are held, `most_cores` becomes what is left for counting.
+  std::vector<RangeLease> deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights, Time now,
+                               const std::set<std::string>& counting = {});
+  void on_result(const RangeResult& result);
 
  private:
   using PointKey = std::pair<RunTag, uint32_t>;
   struct Holding {
     NodeId node = 0;
-    Time since;
     Time told_at;
+    double pace = 1;    ///< The share of the time in which it may run.
+    double served = 0;  ///< The seconds of that so far.
   };
   struct Point {
     SplitPrefix prefix;
@@ -45,16 +48,13 @@ class SplitDealer {
     bool wants(uint64_t number) const { return failure.empty() && prefix.order(number); }
     /// The cores that one of its runs keeps busy from a visit to the next but one.
     double load() const;
-    std::optional<uint64_t> next_for(NodeId node, Time now) const;
-  };
-  /// A user's last run on a node, which bounds when the next may start under a limit of less than a core.
-  struct LastRun {
-    Time since;
-    double seconds = 0;
+    std::optional<uint64_t> next_for(NodeId node) const;
   };
 
+  /// Gives the taker a run of that user, and returns its load. 0 if there is none.
+  double add_holding(const LeaseTaker& taker, const std::string& user, Time now);
+
   std::map<PointKey, Point> points_;
-  std::map<std::pair<NodeId, std::string>, LastRun> last_runs_;
 };
 
 }  // namespace seamgrid

@@ -41,10 +41,10 @@ TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsA
       LeaseTaker taker{static_cast<NodeId>(visit % (visit < 10 ? 4 : 3)), 2, {kRun}};
       for (const RangeLease& lease : dealer.deal(taker, {}, now)) {
         old.push_back(lease);
-        if (taker.node != 0 && random() % 3 == 0) dealer.on_result(taker.node, result_of(lease));
+        if (taker.node != 0 && random() % 3 == 0) dealer.on_result(result_of(lease));
       }
       if (seed % 2 == 0) continue;
-      if (random() % 10 == 0) dealer.on_result(1, result_of(old[random() % old.size()]));
+      if (random() % 10 == 0) dealer.on_result(result_of(old[random() % old.size()]));
       if (random() % 20 == 0) saved.push_back(dealer.count(kRun, 0));
       if (random() % 100 == 0) dealer = dealer_of(0.05);
       dealer.adopt(kRun, 0, saved[random() % saved.size()]);
@@ -57,12 +57,14 @@ TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsA
 TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
   for (const double limit : {0.5, 2.0}) {
     SplitDealer dealer = dealer_of(0);
-    std::map<uint64_t, Time> started;
+    std::map<uint64_t, double> seconds;
     for (Time now; now < Time() + from_seconds(400); now += JobPolicy::kVisitEvery) {
       LeaseTaker taker{1, 8, {kRun}, {{"ada", limit}}};
-      for (const RangeLease& lease : dealer.deal(taker, {}, now)) {
-        if (now >= started.try_emplace(lease.first, now).first->second + from_seconds(2))
-          dealer.on_result(1, result_of(lease));
+      const std::vector<RangeLease> leases = dealer.deal(taker, {}, now);
+      for (const RangeLease& lease : leases) {
+        if (seconds[lease.first] >= 2) dealer.on_result(result_of(lease));
+        seconds[lease.first] += to_seconds(JobPolicy::kVisitEvery) *
+                                std::min(1.0, lease.split_cores.value() / double(leases.size()));
       }
     }
     EXPECT_NEAR(dealer.count(kRun, 0).split.value().seconds / 400 / limit, 0.93, 0.08);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "decode/reference.h"
+#include "rounds/window_size.h"
 
 namespace seamgrid {
 namespace {
@@ -17,6 +18,15 @@ constexpr Duration kLastComparison = std::chrono::seconds(1);
 struct GivenUp : std::exception {};
 
 }  // namespace
+
+bool suits_reference(const Model& model, Round shot_length) {
+  constexpr Round kMostDetectors = 8'000'000;
+  Round rounds = window_rounds(model);
+  if (shot_length != kEndless && (model.windowing().core == 0 || shot_length < rounds)) rounds = shot_length;
+  return std::ranges::all_of(model.kinds(), [&](const RoundKind& kind) {
+    return rounds <= kMostDetectors / std::max(kind.detectors, 1U);
+  });
+}
 
 Deliveries& Deliveries::operator+=(const Deliveries& other) {
   tally += other.tally;
@@ -62,7 +72,7 @@ void Checker::resume(const Saved& saved, const Extent& last) {
 Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
   thread_local RoundLists edges;
   Findings findings = seamgrid::examine(plan_, ledger_, batch, arrived, edges);
-  if (findings.fault.empty() && !findings.segments.empty() && sample_wanted_.exchange(false))
+  if (is_sampled_ && findings.fault.empty() && !findings.segments.empty() && sample_wanted_.exchange(false))
     sample(findings, edges);
   return findings;
 }
@@ -115,6 +125,28 @@ bool Checker::end_comparisons() {
   sampled_.reset();
   compares_until_ = std::min(compares_until_.load(), Clock::now() + kLastComparison);
   return !comparing_;
+}
+
+void Checker::find_gaps(const Findings& findings) {
+  found_gaps_.clear();
+  std::unique_lock lock(mutex_);
+  const Extent& extent = findings.extent;
+  if (!gaps_ || !findings.fault.empty() || extent.rounds == 0 || extent.first != deliveries_.position) return;
+  std::vector<uint64_t> mistakes = mistakes_;
+  const bool is_first_spoilt = spoilt_;
+  lock.unlock();
+  const size_t words = mistakes.size();
+  for (uint64_t part = 0; part < extent.at(extent.rounds).shot - extent.first.shot; ++part) {
+    for (size_t word = 0; word < words; ++word) mistakes[word] ^= findings.mistakes[part * words + word];
+    found_gaps_.push_back(part == 0 && is_first_spoilt ? Gap()
+                                                       : gaps_->least_gap(start_of(extent, part), mistakes));
+    std::ranges::fill(mistakes, 0);
+  }
+}
+
+Position Checker::start_of(const Extent& extent, uint64_t part) const {
+  return {extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
+          extent.first.shot + part, 0};
 }
 
 void Checker::accept(const Findings& findings) {
@@ -206,17 +238,14 @@ void Checker::tally_shots(const Findings& findings) {
   for (uint64_t part = 0; part < ended; ++part) {
     add_mistakes(part);
     ++tally.shots;
-    const Position start{extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
-                         extent.first.shot + part, 0};
     const bool is_wrong = std::ranges::any_of(mistakes_, std::identity());
-    if (gaps_ && !spoilt_)
-      tally.add_to_gap_bin(gap_bin(gaps_->least_gap(start, mistakes_)), {1, is_wrong ? 1U : 0U});
+    if (gaps_ && !spoilt_) tally.add_to_gap_bin(gap_bin(found_gaps_.at(part)), {1, is_wrong ? 1U : 0U});
     if (std::exchange(spoilt_, false)) {
       ++tally.discards;
     } else if (is_wrong) {
       tally.add_error(mistakes_, plan_.device->model.observable_count());
       if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless)
-        failed_shots_.push_back(start);
+        failed_shots_.push_back(start_of(extent, part));
     }
     std::ranges::fill(mistakes_, 0);
   }

@@ -35,6 +35,9 @@ struct Delays {
   LateRounds late;
 };
 
+/// Whether the reference may decode windows of such shots. It takes up to 100 bytes for each detector.
+bool suits_reference(const Model& model, Round shot_length);
+
 /// Judges all corrections of one stream, and tallies its shots. Safe for any threads.
 class Checker {
  public:
@@ -72,6 +75,9 @@ class Checker {
   bool expects_shots_of(Round length) const { return ledger_.last_shot_length() == length; }
   /// The costly part of checking, which may run for several batches at once.
   Findings examine(const CorrectionBatch& batch, Time arrived);
+  bool has_gaps() const { return gaps_.has_value(); }
+  /// If it has, call this before each `accept`, once the last is over. It may take long, and holds no lock.
+  void find_gaps(const Findings& findings);
   /// The rest. Findings must come in the order that their batches did.
   void accept(const Findings& findings);
   /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
@@ -104,11 +110,16 @@ class Checker {
   void report_wrong(Round first, Round rounds, std::string_view fault);
   bool keeps_to_seal(const Findings& findings);
   void record_delays(const Findings& findings);
+  /// Of the shot that is that part of the extent.
+  Position start_of(const Extent& extent, uint64_t part) const;
   void tally_shots(const Findings& findings);
 
   const StreamPlan& plan_;
   const Options options_;
+  const bool is_sampled_ = suits_reference(plan_.device->model, plan_.shot_length);
   Ledger ledger_;
+  std::optional<ShotGaps> gaps_;  ///< If the entry asks.
+  std::vector<Gap> found_gaps_;   ///< For the next `accept`.
   std::atomic<bool> sample_wanted_{true};
   std::atomic<Time> compares_until_{Time::max()};
 
@@ -120,7 +131,6 @@ class Checker {
   bool comparing_ = false;
   std::vector<Position> failed_shots_;
   size_t faults_ = 0;
-  std::optional<ShotGaps> gaps_;  ///< If the entry asks.
   // Of the shot under way:
   std::vector<uint64_t> mistakes_;
   Fingerprint carried_ = 0;

@@ -117,8 +117,10 @@ void BatchSchedule::stop(Time time) {
 
 Round BatchSchedule::due_by(Time now) const {
   if (!clock_) return origin_.round + next_;
-  return origin_.round +
-         std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
+  const uint64_t shots =
+      std::max(plan_.most_shots(), shots_before_origin_ + shots_started_) - shots_before_origin_;
+  return origin_.round + std::max(next_, std::min({clock_->due_by(std::min(now, run_stop_)),
+                                                   end_ + abandoned_, plan_.rounds_of(shots)}));
 }
 
 Time BatchSchedule::due(const Extent& extent, Time now) const {

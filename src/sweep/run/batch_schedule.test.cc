@@ -39,6 +39,15 @@ std::vector<Claim> all_claims(const StreamPlan& plan, std::optional<Time> stop) 
   return claims;
 }
 
+TEST(BatchSchedule, CallsNoRoundDueThatItsStopRulesRuleOut) {
+  StreamPlan plan = small_plan(70, 1e6);
+  plan.entry.stop_rules = {.max_shots = 100, .max_errors = 5};
+  const BatchSchedule schedule(plan, kStart, std::nullopt);
+  EXPECT_EQ(schedule.due_by(at(3600)), 7000);
+  plan.point->errors = 5;
+  EXPECT_EQ(schedule.due_by(at(3600)), 0);
+}
+
 TEST(RoundClock, BurstsAtTheStartOfEachPeriod) {
   const RoundClock clock(kStart, 100, {.every_s = 10, .for_s = 2, .factor = 5});
   EXPECT_EQ(clock.due_by(kStart), 0);

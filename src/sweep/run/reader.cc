@@ -92,14 +92,37 @@ void Reader::read() try {
   lock.lock();
   cpu_seconds_ += used;
   if (!consumer_ || is_torn_) return;  // The checker may have been told to forget these rounds.
-  is_torn_ = true;
   for (Arrival& arrival : arrivals) findings_.fill(arrival.place, std::move(arrival.findings));
-  for (; findings_.front() != nullptr; findings_.pop()) {
-    checker_.accept(*findings_.front());
-    unconfirmed_defects_ += findings_.front()->defects;
+  if (checker_.has_gaps()) {
+    if (!std::exchange(finds_gaps_, true)) gap_workers_->post([this] { accept_with_gaps(); });
+    return;
   }
-  is_torn_ = false;
+  for (; findings_.front() != nullptr; findings_.pop()) accept(*findings_.front());
   confirm_locked(arrivals.back().time);
+} catch (const std::exception& error) {
+  on_error_(error);
+}
+
+void Reader::accept(const Findings& findings) {
+  is_torn_ = true;
+  checker_.accept(findings);
+  unconfirmed_defects_ += findings.defects;
+  is_torn_ = false;
+}
+
+void Reader::accept_with_gaps() try {
+  std::unique_lock lock(mutex_);
+  finds_gaps_ = consumer_ && findings_.front() != nullptr;
+  if (!finds_gaps_) return;
+  const Findings findings = std::move(*findings_.front());
+  findings_.pop();
+  lock.unlock();
+  checker_.find_gaps(findings);
+  lock.lock();
+  if (!consumer_) return;
+  accept(findings);
+  confirm_locked(Clock::now());
+  gap_workers_->post([this] { accept_with_gaps(); });
 } catch (const std::exception& error) {
   on_error_(error);
 }

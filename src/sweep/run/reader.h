@@ -26,6 +26,8 @@ class Reader {
   void judge_only_if(std::function<bool(const CorrectionBatch&)> may_judge) {
     may_judge_ = std::move(may_judge);
   }
+  /// Call it before `start`. Gaps may cost a thousand times all other checks.
+  void find_gaps_on(Workers& workers) { gap_workers_ = &workers; }
   /// `may_judge` may have changed its mind. Never blocks.
   void reconsider() {
     if (waiting_since()) notify();
@@ -64,12 +66,16 @@ class Reader {
 
   bool is_stalled() const { return read_until_ >= stalled_from_; }
   void read();
-  /// These two need the lock.
+  /// Of the next batch. It posts itself again.
+  void accept_with_gaps();
+  /// These three need the lock.
+  void accept(const Findings& findings);
   std::optional<Arrival> next_arrival();
   void confirm_locked(Time now);
 
   Checker& checker_;
   Workers& workers_;
+  Workers* gap_workers_ = &workers_;
   const std::function<void(const std::exception&)> on_error_;
   std::function<Cursor()> make_cursor_;
   std::function<bool(const CorrectionBatch&)> may_judge_;
@@ -81,7 +87,8 @@ class Reader {
   SpinFirstMutex mutex_;
   std::unique_ptr<Consumer> consumer_;  ///< Null before the start and once abandoned.
   std::optional<Arrival> waiting_;
-  bool is_torn_ = false;  ///< The checker was interrupted in `accept`, so its counts must not be saved.
+  bool is_torn_ = false;     ///< The checker was interrupted in `accept`, so its counts must not be saved.
+  bool finds_gaps_ = false;  ///< `accept_with_gaps` is posted or under way.
   InOrder<Findings> findings_;
   Position confirmed_;
   uint64_t unconfirmed_defects_ = 0;

@@ -30,14 +30,19 @@ struct StreamPlan {
   std::vector<StopRules> other_rules;
 
   /// How many shots it may start in all, by the errors that its point has now.
-  uint64_t most_shots() const {
-    const uint64_t errors = point->errors;
+  uint64_t most_shots() const { return most_shots(point->errors); }
+  uint64_t most_shots(uint64_t errors) const {
     const auto allowed_by = [&](const StopRules& rules) {
       return errors < rules.max_errors.value_or(UINT64_MAX) ? rules.max_shots.value_or(UINT64_MAX) : 0;
     };
     uint64_t most = allowed_by(entry.stop_rules);
     for (const StopRules& rules : other_rules) most = std::max(most, allowed_by(rules));
     return most;
+  }
+  /// The rounds of so many shots. It saturates, and an endless shot has as many.
+  Round rounds_of(uint64_t shots) const {
+    return shots != 0 && (shot_length == kEndless || shots > UINT64_MAX / shot_length) ? UINT64_MAX
+                                                                                       : shots * shot_length;
   }
   /// Whether one more error of its point could lower that.
   bool awaits_errors() const {

@@ -1,0 +1,15 @@
+# Splitting took more than its user's share
+
+**Found by:** two models that wrote none of the code, testing jobs and limits.
+
+**How it showed:** Beside one user's long runs, another's timed job ended with none. A user who split got half of the cores from one of nine times her weight.
+
+**Cause:** Splitting and counting each dealt all of a machine's cores, and a run was never taken back.
+
+**Fix:** At each visit the lead shares a machine's cores among all users, for both kinds of work. A user's runs have their own threads, which rest so as to keep to her share.
+
+**Option:** Dropping runs past the share would lose up to an hour of work each time that someone submits.
+
+**Tests:** `WrongEstimates.*` and `test_long_runs_of_splitting_leave_another_user_a_share`. `SplitDealer.KeepsAUserWithinALimitOnCores` now slows its runs as a generator does, with the same bounds.
+
+**Cost:** Slowed runs keep their memory, so a machine may hold more runs than it has cores. A share that a user's counting can't use isn't given to splitting.

@@ -1,0 +1,110 @@
+"""Work that costs far more than its estimate ends, or is refused, and holds up nobody else."""
+
+from pathlib import Path
+from typing import Any
+
+from harness import Cluster, wait_until
+from jobs import Job
+from sweeping import SMALL, Sweep
+from test_catalog_disks import MakeCluster
+
+WHOLE_SHOTS = {
+    "distance": 9,
+    "p_bulk": 0.005,
+    "rounds_per_shot": 40_000,
+    "core": 0,
+    "count": 12,
+    "rate": 10_000,
+}
+
+
+def test_slow_shots_are_counted_a_few_at_a_time(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    codes = range(2048)  # Each has a gap to find, and hardly a defect.
+    body = "".join(
+        f"error(3e-4) D{2 * k} L{k}\nerror(3e-4) D{2 * k} D{2 * k + 1}\nerror(3e-4) D{2 * k + 1}\n"
+        for k in codes
+    )
+    body += "".join(f"detector({k}, 0) D{k}\n" for k in range(4096))
+    links = "".join(f"error(3e-4) D{k} D{k + 4096}\n" for k in range(4096))
+    (tmp_path / "slow.dem").write_text(f"repeat 40 {{\n{body}{links}shift_detectors(0, 1) 4096\n}}\n{body}")
+    job = Job(make_cluster(1, "--units", 1), Sweep(tmp_path, {"dem": "slow.dem", "gaps": True}, seconds=3600))
+    assert job.wait_for_shots()[0] < 5000  # By their defects, a lease would have twice as many.
+
+
+def test_whole_shots_that_do_not_fit_together_are_refused(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1)
+    cluster.run("user", "limit", "default", "--unread_mib", 4)
+    refused = cluster.run("submit", Sweep(tmp_path, WHOLE_SHOTS, seconds=5).workload, check=False)
+    assert "no room for the windows" in refused.stderr
+
+
+def test_a_job_fails_if_a_lowered_limit_leaves_its_shots_no_room(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    job = Job(cluster, Sweep(tmp_path, WHOLE_SHOTS, seconds=3600))
+    wait_until(lambda: job.show()["started"])
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    wait_until(lambda: job.show()["state"] == "failed")
+    assert "the shot can't be finished" in job.show()["failure"]
+
+
+def test_a_window_too_large_for_the_reference_is_not_compared(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    entry = {
+        "distance": 15,
+        "p_bulk": 1e-7,
+        "p_seam": 1e-7,
+        "rounds_per_shot": 20_000,
+        "core": 0,
+        "max_shots": 1,
+    }
+    report = Job(make_cluster(1, "--units", 1), Sweep(tmp_path, entry)).finish()
+    assert report["unlogged"]["shots"] == 1
+    assert report["unlogged"]["reference_rounds"] == 0
+
+
+def test_long_runs_of_splitting_leave_another_user_a_share(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    entry: dict[str, Any] = {"p_bulk": 0.001, "p_seam": 0.01, "estimator": "splitting"}
+    long = {**entry, "user": "ada", "distance": 25, "rounds_per_shot": 300, "rule": "accurate"}
+    ada = Job(cluster, Sweep(tmp_path / "ada", long, seconds=3600))
+    wait_until(lambda: ada.show()["seconds"] > 1)
+    bob = Job(
+        cluster,
+        Sweep(tmp_path / "bob", {**entry, "user": "bob", "distance": 3, "rounds_per_shot": 3}, seconds=3600),
+    )
+    wait_until(lambda: bob.show()["points"][0].get("splitting", {}).get("runs"))
+    assert not ada.show()["points"][0].get("splitting", {}).get("trial_runs")
+
+
+def test_gaps_hold_up_no_other_users_streams(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    hog = {
+        "distance": 21,
+        "modules": [1, 1],
+        "p_bulk": 1e-4,
+        "rounds_per_shot": 21,
+        "rate": 20_000,
+        "gaps": True,
+    }
+    ada = Job(cluster, Sweep(tmp_path / "ada", {**hog, "user": "ada", "count": 60}, seconds=3600))
+    wait_until(lambda: ada.show()["seconds"] > 2)
+    bob = Job(cluster, Sweep(tmp_path / "bob", {**SMALL, "user": "bob", "rate": 1000}, seconds=3))
+    wait_until(lambda: bob.show()["state"] == "done")
+    assert ada.show()["state"] == "running"
+    assert bob.show()["lag_ms"]["p50"] < 2000
+
+
+def test_streams_without_a_clock_stop_near_their_max_errors(cluster: Cluster, tmp_path: Path) -> None:
+    entry = {
+        "count": 3,
+        "distance": 3,
+        "p_bulk": 0.01,
+        "rounds_per_shot": 3,
+        "max_errors": 2000,
+        "logged": True,
+    }
+    (point,) = Job(cluster, Sweep(tmp_path, entry)).finish()["points"]
+    assert 2000 <= point["errors"] < 4000

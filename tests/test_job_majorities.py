@@ -1,0 +1,68 @@
+"""A job needs a majority of the nodes, and nothing more."""
+
+import shutil
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+from harness import PROGRAM, Cluster, free_address, wait_until
+from jobs import Job
+from sweeping import SMALL, Sweep
+from test_catalog_disks import MakeCluster
+from test_job_files import pieces
+
+BOTH_KINDS = (
+    {**SMALL, "max_shots": 1000},
+    {**SMALL, "distance": 5, "count": 3, "rate": 1000, "max_shots": 300},
+)
+
+
+def test_a_job_ends_with_one_node_down_and_one_generator_that_cannot_start(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.kill(2)
+    obstacle = cluster.directory / "node0/jobs/generator.setup"
+    obstacle.mkdir(parents=True)
+    shutil.chown(obstacle.parent, obstacle.parent.parent.stat().st_uid)
+    job = Job(cluster, Sweep(tmp_path, *BOTH_KINDS))
+    wait_until(lambda: "its generator can't start" in cluster.node(0)["problem"])
+    wait_until(lambda: job.show()["state"] == "done")
+    assert job.shots() == [1000, 300]
+
+
+def test_a_job_ends_while_a_dead_machines_successor_is_awaited(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.kill(2)
+    words = [
+        "machine",
+        "replace",
+        "2",
+        "--id",
+        "3",
+        "--address",
+        free_address(),
+        "--cluster",
+        str(cluster.file),
+    ]
+    with subprocess.Popen([PROGRAM, *words]) as replacing:
+        try:
+            wait_until(lambda: len(cluster.status()["nodes"]) == 4)
+            job = Job(cluster, Sweep(tmp_path, *BOTH_KINDS))
+            wait_until(lambda: job.show()["state"] == "done")
+            assert job.shots() == [1000, 300]
+        finally:
+            replacing.kill()
+
+
+def test_a_model_is_on_a_majority_before_its_job_is_accepted(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(10, "--replicas", 3, "--units", 1)
+    cluster.run("user", "limit", "default", "--model_mib", 1)
+    # It is refused only after the upload, so no node fetches more.
+    refused = cluster.run(
+        "submit", Sweep(tmp_path, {**SMALL, "distance": 21, "max_shots": 1}).workload, check=False
+    )
+    assert "jobs would take" in refused.stderr
+    holders = Counter(piece for node in range(10) for piece in pieces(cluster, node))
+    assert len(holders) >= 3
+    assert min(holders.values()) >= 6
