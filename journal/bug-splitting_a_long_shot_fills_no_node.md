@@ -8,6 +8,6 @@
 
 **Fix.** A shot of over a million detectors is refused by `--check`, `sweep` and `submit`. A generator refuses it too, so a stored job fails. A population also kept every failing try, however few it needed. It now keeps the first, and counts the others.
 
-**Cost.** Such a point must have fewer rounds. Four modules of distance 51 over 51 rounds have about half a million detectors. The memory of a shot at the limit wasn't measured, and each point of a job has its own.
+**Cost.** Such a point must have fewer rounds. Four modules of distance 51 over 51 rounds have about half a million detectors. A sweep of d=25 over 770 rounds, which is near the limit, took 1.6 GB in its first 200 s of scouting. Each point of a job has its own.
 
 **Test.** `test_a_shot_whose_graph_would_fill_the_memory_is_refused` fails with c689fd7a.
