@@ -11,3 +11,5 @@
 The first test fails on 0.2.0, with one node and with three. The other two fail with the copy, or the warning, taken out.
 
 **Not detected:** One node whose `journal` alone is put back, beside a newer `control`. The catalog's folder could hold the journal's stamp. That wasn't built.
+
+The third verdict was wrong: those shots are now [drawn again from the seed](bug-a_full_disk_destroys_no_saved_failed_shots.md).

@@ -12,8 +12,6 @@
 namespace seamgrid {
 namespace {
 
-/// Defects and rounds. A thread holds one shot's defects and edges, at 4 bytes each.
-constexpr double kMostShotWork = 4e6;
 constexpr double kLongestUnsavedSeconds = 10;
 
 std::string progress_text(const RangeProgress& progress) {

@@ -20,6 +20,8 @@ struct UnloggedPoint {
 
 /// The work that a shot is expected to take, in defects and rounds.
 double work_of_shot(const Model& model, Round shot_length);
+/// A thread holds one shot's defects and edges, at 4 bytes each.
+constexpr double kMostShotWork = 4e6;
 
 struct RangeProgress {
   std::vector<StreamCount> counts;  ///< By point.

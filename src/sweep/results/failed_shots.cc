@@ -1,6 +1,7 @@
 #include "sweep/results/failed_shots.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,9 +53,13 @@ SampleFormat FailureSaving::sample_format() const {
   return parsed;
 }
 
-void FailedShotsFile::trim(const Path& path) const {
+void FailedShotsFile::trim(const Path& path) {
   namespace fs = std::filesystem;
   if (!fs::exists(path)) return;
+  if (fs::file_size(path) < bytes) {
+    spdlog::warn("{} was cut, and lacks some of its {} failed shots", path.string(), shots);
+    bytes = fs::file_size(path);
+  }
   // A hard-linked snapshot and its original each keep their own count of this file.
   if (fs::hard_link_count(path) > 1) replace_result(path, text_of(read_file(path)));
   if (fs::file_size(path) > bytes) fs::resize_file(path, bytes);

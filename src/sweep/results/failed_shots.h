@@ -27,8 +27,8 @@ struct FailedShotsFile {
   uint64_t shots = 0;
   uint64_t bytes = 0;
 
-  /// Cuts off the rest.
-  void trim(const Path& path) const;
+  /// Cuts off the rest. If the file has less, it warns once.
+  void trim(const Path& path);
   /// Draws the shots again and adds them durably, each with its true observables appended: all, or none.
   void append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
               std::span<const FailedShot> failed);

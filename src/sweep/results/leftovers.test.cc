@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/http.h"
+#include "sweep/ranges/range_decoder.h"
 #include "sweep/run/fake_cluster.testing.h"
 
 namespace seamgrid {
@@ -81,6 +82,36 @@ TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreReported) {
   recorder.count(recorder.tallies().open_streams.front(), count);
   spdlog::default_logger()->sinks().pop_back();
   EXPECT_THAT(log->last_formatted(), testing::ElementsAre(testing::HasSubstr("89 failed shots")));
+}
+
+TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreFoundAgain) {
+  const auto noisy = std::make_shared<const Device>(
+      compile_noisy_model("error(0.3) D0 L0\nerror(0.3) D0 D1\nerror(0.3) D1 D2\nerror(0.3) D2", "noisy"));
+  entries = {{{}, noisy, noisy->model.source_length(), point_of({}, *noisy, "m")}};
+  const OpenRun run{{.tag = "killed"}, kGeneratorVersion, {.per_point = 1000}};
+  const ShotSource source{noisy, kDefaultRule, entries[0].shot_length,
+                          run.identity.noise_key(entries[0].point.strong_id, 0)};
+  const KernelModel tables(noisy->model);
+  const auto count_of = [&](uint64_t shots) {
+    const RangeOutcome outcome = RangeDecoder(source, tables).decode({0, shots});
+    StreamCount count{{.shots = shots, .errors = outcome.failed.size()}};
+    for (const uint64_t shot : outcome.failed) count.failed_shots.push_back(source.start_of(shot));
+    return count;
+  };
+  const auto saved_after = [&](const StreamCount& last) {
+    const TemporaryDirectory folder;
+    OutDirectory results(folder.path());
+    Recorder recorder(results, {}, entries);
+    plan_streams(entries, run, {}, recorder.tallies());
+    for (const StreamCount& count : {count_of(100), last}) {
+      recorder.count(recorder.tallies().open_streams[0], count);
+      recorder.save();
+    }
+    return read_file(run.failures.path_in(folder.path(), entries[0].point.strong_id, 1));
+  };
+  const StreamCount in_cursor = StreamCount::in(count_of(2000).cursor_at({}));
+  ASSERT_GT(in_cursor.first_failed, 100);
+  EXPECT_EQ(saved_after(in_cursor), saved_after(count_of(2000)));
 }
 
 TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {

@@ -4,7 +4,19 @@
 
 #include <set>
 
+#include "sweep/ranges/failure_search.h"
+
 namespace seamgrid {
+namespace {
+
+void warn_of_missing(uint64_t shots, const RunIdentity& run, const std::string& strong_id) {
+  spdlog::warn(
+      "{} failed shots of run {} for the point {:.16} are counted, but weren't saved, and this run can't "
+      "draw them again",
+      shots, run.number, strong_id);
+}
+
+}  // namespace
 
 Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<PreparedEntry>& entries)
     : out_(out), tallies_(std::move(tallies)) {
@@ -16,6 +28,10 @@ Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<Prepare
   }
   tallies_.add_points(points);
   trim_failed_shots();
+  for (const auto& [tag, run] : tallies_.open_runs) {
+    for (const OwedShots& owed : run.owed) find_again(tag, owed);
+    has_news_ |= !run.owed.empty();
+  }
 }
 
 void Recorder::trim_failed_shots() {
@@ -39,25 +55,55 @@ void Recorder::trim_failed_shots() {
 
 void Recorder::count(OpenStream& stream, const StreamCount& count) {
   if (count.shots <= stream.counted.shots) return;
-  OpenRun& run = tallies_.open_runs.at(stream.run);
-  const auto has_room = [&] {
-    return run.failed_shots[stream.strong_id].shots + unsaved_[{stream.run, stream.strong_id}].size() <
-           run.failures.per_point;
-  };
-  if (count.first_failed > stream.counted.errors && has_room()) {
-    spdlog::warn(
-        "{} failed shots of run {} for the point {:.16} are counted, but the run ended before it saved them",
-        count.first_failed - stream.counted.errors, run.identity.number, stream.strong_id);
+  const PointOfRun key{stream.run, stream.strong_id};
+  if (count.first_failed > stream.counted.errors) {  // A cursor holds only the latest.
+    const bool is_known = !count.failed_shots.empty() && is_unsealed(key, count.failed_shots[0]);
+    find_again(stream.run, {stream.strong_id, stream.place, count.first_failed - stream.counted.errors,
+                            stream.counted.shots, is_known ? count.failed_shots[0].shot : 0});
   }
   const uint64_t end = std::min(count.errors, count.first_failed + count.failed_shots.size());
-  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end && has_room();
+  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end && room(key) > 0;
        ++error) {
-    unsaved_[{stream.run, stream.strong_id}].push_back(
-        {run.identity.noise_key(stream.strong_id, stream.place),
-         count.failed_shots[error - count.first_failed]});
+    unsaved_[key].push_back({stream.place, count.failed_shots[error - count.first_failed]});
   }
   tallies_.count(stream, count);
   has_news_ = true;
+}
+
+uint64_t Recorder::room(const PointOfRun& key) {
+  OpenRun& run = tallies_.open_runs.at(key.first);
+  const uint64_t wanted = run.failures.per_point;
+  return wanted - std::min(wanted, run.failed_shots[key.second].shots + unsaved_[key].size());
+}
+
+const PreparedEntry* Recorder::entry_of(const PointOfRun& key) const {
+  const auto entry = entries_.find(key.second);
+  const bool is_drawn_alike = tallies_.open_runs.at(key.first).generator == kGeneratorVersion;
+  return entry != entries_.end() && is_drawn_alike ? entry->second : nullptr;
+}
+
+bool Recorder::is_unsealed(const PointOfRun& key, const Position& start) const {
+  const PreparedEntry* const entry = entry_of(key);
+  return entry != nullptr && start.round == start.shot * entry->shot_length;
+}
+
+void Recorder::find_again(const std::string& tag, const OwedShots& owed) {
+  const PointOfRun key{tag, owed.strong_id};
+  const RunIdentity& run = tallies_.open_runs.at(tag).identity;
+  const uint64_t wanted = std::min(owed.errors, room(key));
+  uint64_t found = 0;
+  if (const PreparedEntry* const entry = entry_of(key)) {
+    const ShotSource source{.device = entry->device,
+                            .rule = entry->entry.rule,
+                            .shot_length = entry->shot_length,
+                            .key = run.noise_key(owed.strong_id, owed.place),
+                            .postselection = entry->entry.postselection};
+    for (const uint64_t shot : first_failed_shots(source, owed.first, owed.end, wanted)) {
+      unsaved_[key].push_back({owed.place, source.start_of(shot)});
+      ++found;
+    }
+  }
+  if (found < wanted) warn_of_missing(owed.errors - found, run, owed.strong_id);
 }
 
 bool Recorder::would_overshoot(const OpenStream& stream, const StreamCount& count) const {
@@ -88,45 +134,69 @@ void Recorder::save_progress() {
 void Recorder::save(const std::function<void()>& write) {
   if (!has_news_) return out_.note_open_runs(tallies_);
   std::exception_ptr failure;
-  std::map<PointOfRun, FailedShotsFile> appended = append_failed_shots(failure);
-  const auto swap_records = [&] {
-    for (auto& [key, file] : appended)
-      std::swap(tallies_.open_runs.at(key.first).failed_shots[key.second], file);
-  };
-  swap_records();
+  const Appended appended = append_failed_shots(failure);
+  const std::map<std::string, OpenRun> before = tallies_.open_runs;
+  for (const auto& [key, file] : appended) tallies_.open_runs.at(key.first).failed_shots[key.second] = file;
+  note_owed(appended);
   try {
     write();
   } catch (const std::exception&) {
-    if (appended.empty()) throw;
-    // The tallies matter more, so the new failed shots give up their room.
-    swap_records();
-    trim_failed_shots();
-    write();
-    throw;
+    failure = std::current_exception();
+    if (!is_saved(appended)) {
+      // The tallies matter more, so the new failed shots give up their room.
+      for (const auto& [tag, run] : before) tallies_.open_runs.at(tag) = run;
+      note_owed({});
+      trim_failed_shots();
+      write();
+      throw;
+    }
   }
   for (const auto& [key, file] : appended) unsaved_.erase(key);
   if (failure) std::rethrow_exception(failure);
 }
 
-std::map<Recorder::PointOfRun, FailedShotsFile> Recorder::append_failed_shots(std::exception_ptr& failure) {
-  std::map<PointOfRun, FailedShotsFile> appended;
-  for (auto& [key, shots] : unsaved_) {
-    if (shots.empty()) continue;
+bool Recorder::is_saved(const Appended& appended) const try {
+  if (appended.empty()) return true;
+  const auto& [key, file] = *appended.begin();  // The tallies are saved whole.
+  Tallies saved = StoredTallies(out_.path() / kTalliesFile).tallies();
+  return saved.open_runs[key.first].failed_shots[key.second].shots == file.shots;
+} catch (const std::exception&) {
+  return true;  // They may be, so nothing may be cut.
+}
+
+void Recorder::note_owed(const Appended& appended) {
+  for (auto& [tag, run] : tallies_.open_runs) run.owed.clear();
+  for (const auto& [key, shots] : unsaved_) {
+    if (appended.contains(key)) continue;
+    std::map<uint32_t, OwedShots> by_place;
+    for (const auto& [place, start] : shots) {
+      OwedShots& owed =
+          by_place.try_emplace(place, OwedShots{key.second, place, 0, start.shot}).first->second;
+      ++owed.errors;
+      owed.end = is_unsealed(key, start) ? start.shot + 1 : 0;
+    }
+    for (const auto& [place, owed] : by_place) tallies_.open_runs.at(key.first).owed.push_back(owed);
+  }
+}
+
+Recorder::Appended Recorder::append_failed_shots(std::exception_ptr& failure) {
+  Appended appended;
+  for (auto& [key, unsaved] : unsaved_) {
+    if (unsaved.empty()) continue;
     const auto& [tag, strong_id] = key;
     OpenRun& run = tallies_.open_runs.at(tag);
-    const auto entry = entries_.find(strong_id);
-    if (entry == entries_.end() || run.generator != kGeneratorVersion) {
-      spdlog::warn(
-          "the last {} failed shots of run {} for the point {:.16} are counted, but this workload or "
-          "version can't draw them again",
-          shots.size(), run.identity.number, strong_id);
-      shots.clear();
+    const PreparedEntry* const entry = entry_of(key);
+    if (entry == nullptr) {
+      warn_of_missing(std::exchange(unsaved, {}).size(), run.identity, strong_id);
       continue;
     }
+    std::vector<FailedShot> shots;
+    for (const auto& [place, start] : unsaved)
+      shots.push_back({run.identity.noise_key(strong_id, place), start});
     try {
       FailedShotsFile file = run.failed_shots[strong_id];
-      file.append(failed_shots_path(run, strong_id), run.failures.sample_format(), *entry->second->device,
-                  entry->second->shot_length, shots);
+      file.append(failed_shots_path(run, strong_id), run.failures.sample_format(), *entry->device,
+                  entry->shot_length, shots);
       appended[key] = file;
     } catch (const std::exception&) {
       failure = std::current_exception();

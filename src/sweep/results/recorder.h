@@ -23,8 +23,8 @@ class Recorder {
   }
   /// Whether counting would take its point past the `max_shots` of all the entries that name it.
   bool would_overshoot(const OpenStream& stream, const StreamCount& count) const;
-  /// Saves the failed shots and then the tallies, so that no saved error lacks its shot. If it throws, a
-  /// later call saves what is left.
+  /// Saves the failed shots and then the tallies. If it throws, a later call or run saves what is left.
+  /// Invariant: each saved error whose shot is wanted has it in its file, or among the saved `OpenRun::owed`.
   ///
   /// Until a shot is counted or `start` is called, it only notes the open runs. So a run that its cluster
   /// refuses leaves the results as they were.
@@ -38,18 +38,35 @@ class Recorder {
  private:
   using PointOfRun = std::pair<std::string, std::string>;  ///< The run's tag and the `strong_id`.
 
+  using Appended = std::map<PointOfRun, FailedShotsFile>;
+  struct Unsaved {
+    uint32_t place = 0;
+    Position start;
+  };
+
   void save(const std::function<void()>& write);
+  /// How many more failed shots are wanted.
+  uint64_t room(const PointOfRun& key);
+  /// Null if this workload or version can't draw that run's shots of the point.
+  const PreparedEntry* entry_of(const PointOfRun& key) const;
+  /// Whether all shots before this one had their full length.
+  bool is_unsealed(const PointOfRun& key, const Position& start) const;
+  /// Adds those that are wanted to `unsaved_`, and warns of any that it can't find.
+  void find_again(const std::string& tag, const OwedShots& owed);
+  /// Makes the runs owe all of `unsaved_` that wasn't appended.
+  void note_owed(const Appended& appended);
+  bool is_saved(const Appended& appended) const;
   /// Cuts each open run's files back to what the tallies record.
   void trim_failed_shots();
   /// Appends them to their files, but records nothing. What didn't fit is told in `failure`.
-  std::map<PointOfRun, FailedShotsFile> append_failed_shots(std::exception_ptr& failure);
+  Appended append_failed_shots(std::exception_ptr& failure);
   Path failed_shots_path(const OpenRun& run, const std::string& strong_id) const;
 
   OutDirectory& out_;
   Tallies tallies_;
   std::map<std::string, const PreparedEntry*> entries_;  ///< By `strong_id`.
   std::map<std::string, uint64_t> most_shots_;           ///< The same.
-  std::map<PointOfRun, std::vector<FailedShot>> unsaved_;
+  std::map<PointOfRun, std::vector<Unsaved>> unsaved_;
   bool has_news_ = false;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point next_rows_;

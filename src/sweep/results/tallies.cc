@@ -35,7 +35,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwedShots, strong_id, place, errors, first, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots, owed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
 
 void to_json(nlohmann::json& json, const RunShots& shots) {
@@ -218,6 +219,7 @@ Tallies tallies_from(nlohmann::json stored) {
     point.emplace("experiment", "");
     if (point.contains("split")) point["split"].emplace("method", 1);
   }
+  for (nlohmann::json& run : stored.at("open_runs")) run.emplace("owed", nlohmann::json::array());
   if (stored.at("version") < kTalliesVersion) stored["own"] = nlohmann::json::object();
   auto tallies = stored.get<Tallies>();
   for (auto& [strong_id, point] : tallies.points)

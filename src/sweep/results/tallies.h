@@ -31,12 +31,24 @@ struct RunIdentity {
   std::string label() const;
 };
 
+/// Errors of one stream that are counted, but whose shots no file has yet. They can be found again.
+struct OwedShots {
+  std::string strong_id;
+  uint32_t place = 0;
+  uint64_t errors = 0;
+  /// They are all the errors of the shots from `first` up to `end`. That range is empty if a seal has cut a
+  /// shot short, since a shot's number then doesn't give its noise.
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
 /// A run that may still have streams.
 struct OpenRun {
   RunIdentity identity;
   uint32_t generator = 0;  ///< The version that drew its noise.
   FailureSaving failures;
   std::map<std::string, FailedShotsFile> failed_shots;  ///< By `strong_id`.
+  std::vector<OwedShots> owed;
 };
 
 /// A stream that a run may have left on its cluster.
