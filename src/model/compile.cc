@@ -188,7 +188,8 @@ Draft compile(std::string_view text, Wanted wanted, Edition edition = Edition::k
             : model_of(take_sample(dem, wanted, Edition::kFormer, StillLoops::kMerged, kStimsPasses), dem,
                        wanted, Edition::kFormer);
     compiled.model = compiled.model.with_former(former.model);
-    compiled.former_noise = std::move(former.noise);
+    compiled.earlier = std::exchange(former.earlier, {});
+    compiled.earlier.insert(compiled.earlier.begin(), std::move(former));
   } catch (const Error&) {
     return compiled;  // No stream was stored with a model that was refused.
   }
@@ -204,7 +205,6 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
     Model model = matched_if_mostly_hubs(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
     compiled.model = revised_if_backers_are_far(model);
-    if (changes_windows || compiled.model.version() != kModelVersion) compiled.former_noise = compiled.noise;
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

@@ -15,7 +15,8 @@ constexpr uint32_t kCompilerRevision = 7;
 struct NoisyModel {
   Model model;
   Noise noise;
-  Noise former_noise;  ///< That of `model.former()`, if it has one.
+  /// What the compiler's earlier editions make of the text, where that may differ. The newest is first.
+  std::vector<NoisyModel> earlier;
   /// `find_check_spacing` of the text: by this a user's count of rounds can be checked.
   std::optional<double> check_spacing;
 };

@@ -103,8 +103,8 @@ struct Device::Stored {
 
 Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {
   facts.check_spacing = compiled.check_spacing;
-  if (const Model* const former = compiled.model.former())
-    former_noise_id = seamgrid::noise_id(independent_noise({*former, compiled.former_noise}));
+  for (const NoisyModel& earlier : compiled.earlier)
+    facts.former_noise_ids.push_back(seamgrid::noise_id(independent_noise(earlier)));
 }
 
 Device::Device(const Model& model_, const CircuitNoise& noise_) : Device(build(model_, noise_)) {

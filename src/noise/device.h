@@ -31,10 +31,11 @@ class SharedTables {
 struct SourceFacts {
   /// `count_unmatched_errors` of the circuit's own errors and the decomposed ones that the decoder gets.
   uint64_t unmatched_errors = 0;
-  /// The `noise_id` of the decomposed errors, if it would be wrong to draw those. Earlier releases did.
-  std::string misdrawn_noise_id;
+  /// Each `noise_id` that an earlier release may have given it: with the decomposed errors where it is wrong
+  /// to draw those, or folded as a former model is.
+  std::vector<std::string> former_noise_ids;
   std::optional<double> check_spacing;  ///< As in `NoisyModel`.
-  SG_FIELDS(unmatched_errors, misdrawn_noise_id, check_spacing)
+  SG_FIELDS(unmatched_errors, former_noise_ids, check_spacing)
 };
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
@@ -64,8 +65,6 @@ struct Device {
 
   Model model;
   std::string noise_id;  ///< Differs for any two devices whose errors do.
-  /// That of the same errors, folded as `model.former()` is. Empty if there is no such model.
-  std::string former_noise_id;
   SourceFacts facts;
   Folding folding;  ///< Of the noise.
   std::vector<uint64_t> observable_sets;

@@ -101,6 +101,8 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   struct Windowed {
     std::shared_ptr<const Device> device;
     std::string model_id;
+    std::string unrevised_id;  ///< For the rules that its revision doesn't change, whose points go on.
+    std::vector<DeviceName> names;
   };
   std::map<std::pair<const Device*, WindowChoice>, Windowed> distinct;
   std::vector<PreparedEntry> prepared;
@@ -109,10 +111,15 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   Doubts about_windows;
   for (size_t i = 0; i < devices.size(); ++i) {
     const StreamEntry& entry = workload.entries[i];
-    auto& [device, id] = distinct[{devices[i].get(), entry.windows}];
+    auto& [device, id, unrevised_id, names] = distinct[{devices[i].get(), entry.windows}];
     if (!device) {
       device = with_windows(devices[i], entry.windows);
       id = device->model.id_without_rivals();
+      if (device->model.version() == kRevisedVersion) {
+        const Model& unrevised = *devices[i]->model.former();
+        unrevised_id = unrevised.with_windowing(device->model.windowing()).id_without_rivals();
+      }
+      if (std::holds_alternative<StimFile>(entry.source)) names = all_names_of(*device, id);
     }
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
@@ -120,7 +127,10 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     about_models.add(entry, doubt_about_model(*device));
     about_lengths.add(entry, check_stated_rounds(entry, *device));
     about_windows.add(entry, doubt_about_windows(devices[i]->model, model.windowing(), length));
-    prepared.push_back({entry, device, length, point_of(entry, *device, id)});
+    SweepPoint point =
+        point_of(entry, *device, deciding_version(entry.rule, model) == model.version() ? id : unrevised_id);
+    point.former_ids = former_ids_of(point, entry, names);
+    prepared.push_back({entry, device, length, std::move(point)});
   }
   std::set<std::string> with_gaps;  // All entries of a point have them, or none.
   for (const PreparedEntry& each : prepared) {
@@ -150,6 +160,9 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
 
 void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries) {
   for (auto& [entry, device, shot_length, point] : entries) {
+    const auto former =
+        std::ranges::find_if(point.former_ids, [&](const auto& id) { return known.contains(id); });
+    if (former != point.former_ids.end()) point.replaces = *former;
     if (known.contains(point.strong_id)) continue;
     SweepPoint older = point.without_length();
     if (known.contains(older.strong_id)) point = std::move(older);

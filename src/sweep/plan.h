@@ -22,7 +22,8 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
                                            const std::function<void(size_t)>& on_progress);
 
 /// Gives an entry the point that results have for it whose `noise_id` lacks the shot's length, if its
-/// `strong_id` is among the `known`. Its shots then go on adding to that one.
+/// `strong_id` is among the `known`. Its shots then go on adding to that one. Also sets
+/// `SweepPoint::replaces`.
 void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries);
 
 /// Gives each stream its name, its noise and its share of `max_shots`. `tallies` must have the entries'

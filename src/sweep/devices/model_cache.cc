@@ -33,17 +33,17 @@ constexpr uint64_t kBytesPerBuild = uint64_t{3} << 29;
 
 struct CachedDevice {
   Blob device;
-  Blob former_model;
-  std::string former_noise_id;
+  std::vector<Blob> former_models;  ///< The oldest is first.
   SourceFacts facts;
-  SG_FIELDS(device, former_model, former_noise_id, facts)
+  SG_FIELDS(device, former_models, facts)
 };
 
 /// A checksum, then the device. The file's name covers the format's version.
 Bytes stored_form(const Device& device) {
-  const Model* const former = device.model.former();
-  Bytes bytes = pack(CachedDevice{Blob(device.stored_form()), former != nullptr ? former->bytes() : Blob(),
-                                  device.former_noise_id, device.facts});
+  CachedDevice cached{Blob(device.stored_form()), {}, device.facts};
+  for (const Model* former = device.model.former(); former != nullptr; former = former->former())
+    cached.former_models.insert(cached.former_models.begin(), former->bytes());
+  Bytes bytes = pack(cached);
   const uint64_t sum = checksum(bytes);
   bytes.insert(bytes.begin(), sizeof sum, 0);
   std::memcpy(bytes.data(), &sum, sizeof sum);
@@ -60,8 +60,10 @@ std::optional<Device> read_device(const Path& file) {
   if (checksum(body) != sum) return std::nullopt;
   const auto cached = unpack<CachedDevice>(body);
   Device device(cached.device.view());
-  if (cached.former_model.size() != 0) device.model = device.model.with_former(Model(cached.former_model));
-  device.former_noise_id = cached.former_noise_id;
+  std::optional<Model> former;
+  for (const Blob& model : cached.former_models)
+    former = former ? Model(model).with_former(*former) : Model(model);
+  if (former) device.model = device.model.with_former(*former);
   device.facts = cached.facts;
   return device;
 }
@@ -144,10 +146,11 @@ Device compile_device(std::string_view description, const std::string& name) {
     }
     Device device(model, compile_noise(exact_noise.empty() ? whole_errors : exact_noise, model));
     device.facts = {.unmatched_errors = unmatched, .check_spacing = compiled.check_spacing};
-    if (exact_noise.empty()) {
-      device.facts.misdrawn_noise_id = noise_id(independent_noise(compiled));
-    } else if (model.former() != nullptr) {
-      device.former_noise_id = former_noise_id(exact_noise, *model.former());
+    std::vector<std::string>& former_ids = device.facts.former_noise_ids;
+    if (exact_noise.empty()) former_ids.push_back(noise_id(independent_noise(compiled)));
+    for (const NoisyModel& earlier : compiled.earlier) {
+      former_ids.push_back(exact_noise.empty() ? noise_id(independent_noise(earlier))
+                                               : former_noise_id(exact_noise, earlier.model));
     }
     return device;
   } catch (const Error& error) {

@@ -90,7 +90,7 @@ void PrefixCount::count_rivals(const RangeOutcome& outcome, uint64_t kept) {
     const std::span theirs = counted(outcome.rivals_failed[i]);
     const uint64_t both =
         std::ranges::count_if(theirs, [&](uint64_t shot) { return std::ranges::binary_search(ours, shot); });
-    count_.add_rivalry(decoder_name(source_.rivals.at(i)),
+    count_.add_rivalry(decoder_name(source_.rivals.at(i), source_.device->model),
                        {kept, both, ours.size() - both, theirs.size() - both});
   }
 }

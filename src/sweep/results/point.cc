@@ -9,12 +9,7 @@ namespace {
 
 constexpr size_t kNoiseDigits = 12;
 
-/// The hash is of the folded noise, which shots of any length share.
-std::string label_of(const std::string& noise_id, const Model& model) {
-  return fmt::format("{:.{}}-{}", noise_id, kNoiseDigits, model.source_length());
-}
-
-nlohmann::json metadata_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
+nlohmann::json metadata_of(const StreamEntry& entry, const DeviceName& device, uint32_t observables) {
   nlohmann::json metadata{{"user", entry.user}};
   if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) {
     metadata.update({{"d", circuit->distance},
@@ -32,49 +27,33 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device, const
     if (entry.stated_rounds) metadata["rounds"] = *entry.stated_rounds;
     metadata["file"] = nlohmann::json::parse(
         nlohmann::json(entry.file_label).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    metadata["noise_id"] = label_of(device.noise_id, device.model);
+    // The hash is of the folded noise, which shots of any length share.
+    metadata["noise_id"] = fmt::format("{:.{}}-{}", device.noise_id, kNoiseDigits, device.length);
   }
   if (entry.windows.core) metadata["core"] = *entry.windows.core;
   if (entry.windows.buffer) metadata["buffer"] = *entry.windows.buffer;
-  if (device.model.observable_count() > 1) metadata["observables"] = device.model.observable_count();
+  if (observables > 1) metadata["observables"] = observables;
   const auto* const file = std::get_if<StimFile>(&entry.source);
   if (file != nullptr && !file->decoder_dem.empty()) metadata["decoder_dem"] = true;
   if (!entry.postselection.empty()) metadata["postselected"] = true;
   if (metadata.contains("decoder_dem") || metadata.contains("postselected"))
     metadata["decoding_id"] =
-        content_id(pack(std::tie(model_id, entry.postselection))).substr(0, kNoiseDigits);
+        content_id(pack(std::tie(device.model_id, entry.postselection))).substr(0, kNoiseDigits);
   if (entry.estimator == Estimator::kSplitting) metadata["estimator"] = "splitting";
   metadata.update(nlohmann::json::parse(entry.metadata));
   return metadata;
 }
 
-std::string experiment_of(const SweepPoint& point, const std::string& noise_id, const Model& model,
-                          const std::string& model_id) {
-  nlohmann::json experiment{{"noise", noise_id},
-                            {"model", model_id},
-                            {"rule", point.rule},
-                            {"rule_version", kRuleVersion},
-                            {"core", model.windowing().core},
-                            {"buffer", model.windowing().buffer}};
+SweepPoint point_on(const StreamEntry& entry, const DeviceName& device, uint32_t observables) {
+  SweepPoint point{.rule = std::string(rule_name(entry.rule)),
+                   .metadata = metadata_of(entry, device, observables)};
+  nlohmann::json experiment{
+      {"noise", device.noise_id},     {"model", device.model_id},      {"rule", point.rule},
+      {"rule_version", kRuleVersion}, {"core", device.windowing.core}, {"buffer", device.windowing.buffer}};
   if (point.is_estimated()) experiment["split_method"] = kSplitMethod;
-  return experiment.dump();
-}
-
-std::string former_id_of(const SweepPoint& point, const Device& device) {
-  const Model* const former = device.model.former();
-  if (former == nullptr) return "";
-  const std::string& noise = device.former_noise_id.empty() ? device.noise_id : device.former_noise_id;
-  const std::string experiment = experiment_of(point, noise, *former, former->id());
-  nlohmann::json metadata = point.metadata;
-  metadata["noise_id"] = noise.substr(0, kNoiseDigits);
-  return experiment == point.experiment ? "" : strong_id_of(experiment, metadata);
-}
-
-std::string misdrawn_id_of(const SweepPoint& point, const Device& device, const std::string& model_id) {
-  const std::string& noise = device.facts.misdrawn_noise_id;
-  nlohmann::json metadata = point.metadata;
-  metadata["noise_id"] = label_of(noise, device.model);
-  return strong_id_of(experiment_of(point, noise, device.model, model_id), metadata);
+  point.strong_id = strong_id_of(experiment.dump(), point.metadata);
+  if (std::holds_alternative<StimFile>(entry.source)) point.experiment = experiment.dump();
+  return point;
 }
 
 }  // namespace
@@ -100,7 +79,14 @@ SweepPoint SweepPoint::without_length() const {
   return point;
 }
 
-std::string decoder_name(Rule rule) { return fmt::format("seamgrid-{}-{}", rule_name(rule), kRuleVersion); }
+uint32_t deciding_version(Rule rule, const Model& model) {
+  if (model.version() != kRevisedVersion || rule == Rule::kEnsemble) return model.version();
+  return model.is_matched() ? kMatchedVersion : kModelVersion;
+}
+
+std::string decoder_name(Rule rule, const Model& model) {
+  return fmt::format("seamgrid-{}-{}", rule_name(rule), deciding_version(rule, model));
+}
 
 std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata) {
   nlohmann::json identity = nlohmann::json::parse(experiment);
@@ -109,17 +95,36 @@ std::string strong_id_of(std::string_view experiment, const nlohmann::json& meta
 }
 
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
-  SweepPoint point{.rule = std::string(rule_name(entry.rule)),
-                   .metadata = metadata_of(entry, device, model_id)};
-  point.decoder = decoder_name(entry.rule);
-  const std::string experiment = experiment_of(point, device.noise_id, device.model, model_id);
-  point.strong_id = strong_id_of(experiment, point.metadata);
-  if (std::holds_alternative<StimFile>(entry.source)) {
-    point.experiment = experiment;
-    point.replaces = device.facts.misdrawn_noise_id.empty() ? former_id_of(point, device)
-                                                            : misdrawn_id_of(point, device, model_id);
-  }
+  const Model& model = device.model;
+  SweepPoint point = point_on(entry, {device.noise_id, model_id, model.windowing(), model.source_length()},
+                              model.observable_count());
+  point.decoder = decoder_name(entry.rule, model);
   return point;
+}
+
+// Every model goes with every noise. A pair that no release had gives an id that no results have.
+std::vector<DeviceName> all_names_of(const Device& device, const std::string& model_id) {
+  std::vector<DeviceName> names;
+  const auto add = [&](const Model& model, const std::string& id) {
+    names.push_back({device.noise_id, id, model.windowing(), model.source_length()});
+    for (const std::string& noise_id : device.facts.former_noise_ids)
+      names.push_back({noise_id, id, model.windowing(), model.source_length()});
+  };
+  add(device.model, model_id);
+  for (const Model* former = device.model.former(); former != nullptr; former = former->former())
+    add(*former, former->id_without_rivals());
+  return names;
+}
+
+std::vector<std::string> former_ids_of(const SweepPoint& point, const StreamEntry& entry,
+                                       const std::vector<DeviceName>& names) {
+  std::vector<std::string> ids;
+  for (const DeviceName& name : names) {
+    const SweepPoint former = point_on(entry, name, point.metadata.value("observables", 1U));
+    if (former.experiment != point.experiment)
+      ids.insert(ids.end(), {former.strong_id, former.without_length().strong_id});
+  }
+  return ids;
 }
 
 }  // namespace seamgrid

@@ -23,9 +23,10 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// All that `strong_id` covers but the metadata, as JSON, if its `noise_id` ends in a length. It tells
   /// which rows without that length are of the same circuit and windows.
   std::string experiment;
-  /// The `strong_id` of the same entry under `Model::former`, if that decodes otherwise, or under
-  /// `SourceFacts::misdrawn_noise_id`. It isn't stored.
-  std::string replaces;
+  /// Each `strong_id` that an earlier release may have given the same entry, with other noise or corrections.
+  /// The newest is first. They aren't stored.
+  std::vector<std::string> former_ids;
+  std::string replaces;  ///< The first of those that the results have, if any. A job's plan stores it.
   /// If its rate is estimated. Invariant: it then has no shots, and never shares its id with a point that
   /// has.
   SplitTally split;
@@ -38,12 +39,31 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   SweepPoint without_length() const;
 };
 
-/// Such as "seamgrid-plain-2".
-std::string decoder_name(Rule rule);
+/// The version of the rules that last changed what this one does on such a model, with no shifts.
+uint32_t deciding_version(Rule rule, const Model& model);
+
+/// Such as "seamgrid-plain-2", with its `deciding_version`.
+std::string decoder_name(Rule rule, const Model& model);
 
 std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata);
 
-/// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`.
+/// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`
+/// under the `deciding_version`.
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id);
+
+/// All that a point's id and labels take from its device.
+struct DeviceName {
+  std::string noise_id;
+  std::string model_id;
+  Windowing windowing;
+  Round length = 0;
+};
+
+/// Those that any release may have given it, the newest first. `model_id` is that of its present model.
+std::vector<DeviceName> all_names_of(const Device& device, const std::string& model_id);
+
+/// For `SweepPoint::former_ids` of a file's point.
+std::vector<std::string> former_ids_of(const SweepPoint& point, const StreamEntry& entry,
+                                       const std::vector<DeviceName>& names);
 
 }  // namespace seamgrid

@@ -140,18 +140,20 @@ void Tallies::add_points(const std::vector<SweepPoint>& added_points) {
   for (const SweepPoint& point : added_points) {
     if (twin_of(point) != nullptr) current.push_back(point.without_length());
   }
-  const auto labels = [](const SweepPoint& point) { return point.decoder + point.metadata.dump(); };
+  const auto labels = [](const SweepPoint& point) { return point.rule + point.metadata.dump(); };
   std::set<std::string> taken;
   std::set<std::string> replaced;
   for (const SweepPoint& point : current) {
-    replaced.insert(point.replaces);
+    replaced.insert(point.former_ids.begin(), point.former_ids.end());
+    if (const auto former = points.find(point.replaces); former != points.end())
+      replaced.insert({former->first, former->second.without_length().strong_id});
     taken.insert(labels(point));
     // Without stated rounds, a point whose `noise_id` has no length may be of another circuit.
     if (!point.metadata.value("rounds", nlohmann::json()).is_null())
       taken.insert(labels(point.without_length()));
   }
   for (auto& [strong_id, point] : points) {
-    if (!taken.contains(labels(point)) && (point.superseded || !replaced.contains(strong_id))) continue;
+    if (point.superseded || !(taken.contains(labels(point)) || replaced.contains(strong_id))) continue;
     point.decoder += fmt::format("-{:.6}", strong_id);
     point.superseded = true;
   }
