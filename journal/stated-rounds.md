@@ -9,7 +9,7 @@
 | Demand the model's own count | Refuses that honeycomb, and files without coordinates, whose layers are a guess: 11 rounds with heralds have come out as 891. |
 | **Bounds from the coordinates** | Chosen. |
 
-Let L be the model's rounds, and s the mean number of them from a detector to the next at the same place. A user's round has at least one
+Let L be the steps of [the coordinate that is time](bug-stated_rounds_go_by_the_coordinates.md), or else the model's rounds, and s the mean number of them from a detector to the next at the same place. A user's round has at least one
 layer, and usually measures each check once. So the count lies between L/s and L, give or take the preparation or the readout.
 
 | Stated | With coordinates in space and time | Without |

@@ -1,5 +1,6 @@
 """The rounds that a workload states for a Stim file are checked against the file."""
 
+import random
 import re
 from pathlib import Path
 
@@ -23,6 +24,26 @@ def staggered(rounds: int) -> stim.DetectorErrorModel:
         for t in range(3 * rounds)
     ]
     return stim.DetectorErrorModel("\n".join([*lines, f"detector(0, {3 * rounds}) D{3 * rounds}"]))
+
+
+def repetition(*, reset: bool = True, order: str = "round", label: str = "{check}, {round}") -> stim.Circuit:
+    """30 rounds of 4 checks. Without resets, a detector compares measurements two rounds apart."""
+    step = (
+        f"X_ERROR(0.02) 0 1 2 3 4 5 6 7 8\nCX 0 1 2 3 4 5 6 7 2 1 4 3 6 5 8 7\nM{'R' * reset}(0.02) 1 3 5 7"
+    )
+    lines = [*[step] * 30, "M(0.02) 0 2 4 6 8", "OBSERVABLE_INCLUDE(0) rec[-1]"]
+
+    def value(check: int, round: int) -> set[int]:
+        if round == 30:
+            return {120 + check, 121 + check}
+        return {4 * each + check for each in ([round] if reset else [round, round - 1]) if each >= 0}
+
+    places = [(check, round) for round in range(31) for check in range(4)]
+    shuffled = random.Random(1).sample(places, len(places))
+    for check, round in {"round": places, "check": sorted(places), "none": shuffled}[order]:
+        records = " ".join(f"rec[{each - 125}]" for each in value(check, round) ^ value(check, round - 1))
+        lines.append(f"DETECTOR({label.format(check=check, round=round)}) {records}")
+    return stim.Circuit("\n".join(lines))
 
 
 def verdict(folder: Path, source: stim.Circuit | stim.DetectorErrorModel, **keys: object) -> str:
@@ -60,3 +81,28 @@ def test_multiples_of_the_distance_and_the_metadatas_rounds_are_checked_too(tmp_
     assert verdict(tmp_path, memory(5), rounds_per_shot="3d", metadata={"d": 5}) == "refused"
     assert verdict(tmp_path, memory(15), rounds_per_shot="d", metadata={"d": 5}) == "refused"
     assert verdict(tmp_path, memory(5), metadata={"rounds": 15}) == "refused"
+
+
+@pytest.mark.parametrize("label", ["{check}, {round}", "{round}, {check}"])
+@pytest.mark.parametrize(("reset", "order"), [(False, "round"), (True, "check"), (False, "none")])
+def test_neither_resets_nor_the_detectors_order_change_a_circuits_rounds(
+    tmp_path: Path, reset: bool, order: str, label: str
+) -> None:
+    circuit = repetition(reset=reset, order=order, label=label)
+    verdicts = {30: "taken", 15: "warned", 3: "refused", 90: "refused"}
+    assert {rounds: verdict(tmp_path, circuit, rounds_per_shot=rounds) for rounds in verdicts} == verdicts
+
+
+@pytest.mark.parametrize(
+    ("source", "verdicts"),
+    [
+        (error_model(repetition(reset=False)), {30: "taken", 15: "warned", 3: "refused"}),
+        (error_model(repetition(order="check")), {30: "warned", 3: "warned", 90: "refused"}),
+        (repetition(reset=False, label="{round}"), {30: "taken", 15: "warned"}),
+    ],
+    ids=["dem", "dem by check", "only time"],
+)
+def test_no_wrong_number_passes_in_silence_where_less_is_known(
+    tmp_path: Path, source: stim.Circuit | stim.DetectorErrorModel, verdicts: dict[int, str]
+) -> None:
+    assert {rounds: verdict(tmp_path, source, rounds_per_shot=rounds) for rounds in verdicts} == verdicts

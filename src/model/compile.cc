@@ -15,7 +15,7 @@
 namespace seamgrid {
 namespace {
 
-enum class Wanted { kGraph, kGraphAndSpacing, kGraphAndNoise };
+enum class Wanted { kGraph, kGraphAndAxes, kGraphAndNoise };
 
 /// `Model::former` is compiled without rivals, with the largest loop as its period in any case, with loops
 /// that stay in place merged, with no regard to erasures, and with windows for the first few observables.
@@ -175,11 +175,10 @@ Draft compile(std::string_view text, Wanted wanted, Edition edition = Edition::k
                           sample->kinds.differs_from_former || has_toss_up(sample->dem) ||
                           !sample->graph.rivals.empty() || dem.observable_count > kFormerObservables;
   if (unrolled) sample = std::move(unrolled);
-  const std::optional<double> check_spacing =
-      wanted == Wanted::kGraph ? std::nullopt : find_check_spacing(sample->dem, sample->layers);
+  std::vector<Axis> axes = wanted == Wanted::kGraph ? std::vector<Axis>() : find_axes(sample->dem);
   const bool passes_over_heralds = sample->layers.passes_over_heralds;
   Draft compiled = model_of(*std::move(sample), dem, wanted, edition);
-  compiled.check_spacing = check_spacing;
+  compiled.axes = std::move(axes);
   if (!may_differ && !passes_over_heralds) return compiled;
   try {
     NoisyModel former =
@@ -222,7 +221,7 @@ NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_nam
 }
 
 NoisyModel compile_without_noise(std::string_view dem, std::string_view source_name) {
-  return compile_named(dem, source_name, Wanted::kGraphAndSpacing);
+  return compile_named(dem, source_name, Wanted::kGraphAndAxes);
 }
 
 EdgeChances compile_chances(std::string_view text) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "base/file.h"
+#include "model/axes.h"
 #include "model/model.h"
 #include "model/noise.h"
 
@@ -17,8 +17,7 @@ struct NoisyModel {
   Noise noise;
   /// What the compiler's earlier editions make of the text, where that may differ. The newest is first.
   std::vector<NoisyModel> earlier;
-  /// `find_check_spacing` of the text: by this a user's count of rounds can be checked.
-  std::optional<double> check_spacing;
+  std::vector<Axis> axes;  ///< By these a user's count of rounds can be checked.
 };
 
 // These compile the text of a Stim detector error model, without unrolling its loops. They throw `Error`,

@@ -102,7 +102,7 @@ struct Device::Stored {
 };
 
 Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {
-  facts.check_spacing = compiled.check_spacing;
+  facts.axes = compiled.axes;
   for (const NoisyModel& earlier : compiled.earlier)
     facts.former_noise_ids.push_back(seamgrid::noise_id(independent_noise(earlier)));
 }

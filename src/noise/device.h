@@ -34,8 +34,10 @@ struct SourceFacts {
   /// Each `noise_id` that an earlier release may have given it: with the decomposed errors where it is wrong
   /// to draw those, or folded as a former model is.
   std::vector<std::string> former_noise_ids;
-  std::optional<double> check_spacing;  ///< As in `NoisyModel`.
-  SG_FIELDS(unmatched_errors, former_noise_ids, check_spacing)
+  std::vector<Axis> axes;  ///< As in `NoisyModel`.
+  /// Of a circuit: the coordinates that rise as its measurements go on.
+  std::optional<std::vector<uint32_t>> rising_axes;
+  SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes)
 };
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.

@@ -1,45 +1,100 @@
 #include "sweep/stated_rounds.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
 
 namespace seamgrid {
+namespace {
+
+/// A round has at least one layer of detectors, and usually measures each check at most once.
+struct RoundBounds {
+  RoundBounds(Round layers, double spacing)
+      : most(layers),
+        least(static_cast<Round>(std::max(1.0, std::round(static_cast<double>(layers) / spacing)))),
+        margin(static_cast<Round>(std::ceil(spacing))) {}
+
+  /// People differ by one in whether they count the preparation and the readout.
+  bool allow(Round stated) const { return stated + 1 >= least && stated <= most + 1; }
+  /// The first and last measurements of a check may make no detector, a round may measure each check twice,
+  /// and a single round's rows of detectors look like time.
+  bool rule_out(Round stated) const {
+    return stated > most + 1 + margin || (stated > 1 && 2 * (stated + 1) < least);
+  }
+  std::string text() const {
+    return least == most ? fmt::to_string(most) : fmt::format("{} to {}", least, most);
+  }
+
+  Round most;
+  Round least;
+  Round margin;
+};
+
+/// The coordinates that may be time.
+std::vector<Axis> times_of(const Device& device) {
+  const std::optional<std::vector<uint32_t>>& rising = device.facts.rising_axes;
+  std::vector<Axis> axes = device.facts.axes;
+  // Such a one only numbers phases of many rounds.
+  std::erase_if(axes, [&](const Axis& axis) {
+    return !axis.check_spacing && axis.values <= device.model.source_length();
+  });
+  const bool has_loop = std::ranges::any_of(axes, &Axis::moves_in_loop);
+  const auto goes_on = [&](const Axis& axis) {
+    if (rising) return std::ranges::count(*rising, axis.index) != 0;
+    return has_loop ? axis.moves_in_loop : axis.never_falls;
+  };
+  const auto finest =
+      std::ranges::max_element(axes, {}, [&](const Axis& axis) { return goes_on(axis) ? axis.values : 0; });
+  if (finest == axes.end() || !goes_on(*finest)) return {};
+  std::vector times{*finest};
+  if (rising || has_loop) return times;
+  // A flat error model has no measurements to tell time by. It may be listed check by check, with time after
+  // space, as Stim has it.
+  std::copy_if(finest + 1, axes.end(), std::back_inserter(times),
+               [](const Axis& axis) { return axis.rises_alone && axis.check_spacing; });
+  return times;
+}
+
+}  // namespace
 
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const Device& device) {
   if (!entry.stated_rounds) return std::nullopt;
   const Round stated = *entry.stated_rounds;
-  const std::optional<double>& spacing = device.facts.check_spacing;
-  // A round has at least one of the model's, and usually measures each check at most once. People differ by
-  // one in whether they count the preparation and the readout.
-  const Round most = device.model.source_length();
-  const auto least =
-      static_cast<Round>(std::max(1.0, std::round(static_cast<double>(most) / spacing.value_or(1))));
-  if (stated + 1 >= least && stated <= most + 1) return std::nullopt;
-  if (!spacing) {
+  const std::string doubt =
+      fmt::format("rates per round will divide by the {} rounds that you state, but", stated);
+  const std::vector<Axis> times = times_of(device);
+  if (times.empty()) {
+    if (RoundBounds(device.model.source_length(), 1).allow(stated)) return std::nullopt;
     return fmt::format(
-        "rates per round will divide by the {} rounds that you state, but its errors suggest {}. Check that: "
-        "its "
-        "detectors lack the coordinates in space and time that would settle it",
-        stated, most);
+        "{} its errors suggest {}. Check that: its detectors lack the coordinates in space and time that "
+        "would settle it",
+        doubt, device.model.source_length());
   }
-  const std::string shown = least == most ? fmt::to_string(most) : fmt::format("{} to {}", least, most);
-  // The first and last measurements of a check may make no detector, a round may measure each check twice,
-  // and a single round's rows of detectors look like time.
-  const bool is_too_many = stated > most + 1 + static_cast<Round>(std::ceil(*spacing));
-  const bool is_too_few = stated > 1 && 2 * (stated + 1) < least;
-  if (is_too_many || is_too_few) {
+  bool is_allowed = true;
+  bool is_ruled_out = true;
+  std::vector<std::string> counts;
+  for (const Axis& time : times) {
+    // The last layer comes from the data readout, which belongs to the round before.
+    const RoundBounds bounds(time.values - 1, time.check_spacing.value_or(1));
+    is_allowed &= bounds.allow(stated);
+    is_ruled_out &= time.check_spacing && bounds.rule_out(stated);
+    counts.push_back(bounds.text());
+  }
+  if (is_allowed) return std::nullopt;
+  const std::string shown = fmt::format("{}", fmt::join(counts, " or "));
+  if (is_ruled_out) {
     throw Error(
         "{} has {} rounds by its detectors' coordinates, not the {} that you state. A file fixes the shot's "
         "length: correct `rounds_per_shot` or the metadata's `rounds`, leave them out for rates per shot, or "
         "make a file of {} rounds",
         entry.file_label, shown, stated, stated);
   }
-  return fmt::format(
-      "rates per round will divide by the {} rounds that you state, but its detectors' coordinates show {}",
-      stated, shown);
+  return fmt::format("{} its detectors' coordinates show {}{}", doubt, shown,
+                     times.size() > 1 ? ", and only its circuit could tell which of them is time" : "");
 }
 
 }  // namespace seamgrid

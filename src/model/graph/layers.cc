@@ -1,8 +1,6 @@
 #include "model/graph/layers.h"
 
 #include <algorithm>
-#include <cmath>
-#include <map>
 #include <queue>
 
 #include "base/error.h"
@@ -203,42 +201,6 @@ Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition) {
     }
   }
   return layers;
-}
-
-std::optional<double> find_check_spacing(const FlatDem& dem, const Layers& layers) {
-  if (!layers.time_axis) return std::nullopt;
-  struct Place {
-    uint32_t first_layer;
-    uint32_t last_layer;
-    uint32_t gaps = 0;
-    bool is_shared = false;  ///< By two detectors of one layer.
-  };
-  std::map<Coordinates, Place> places;
-  const size_t axis = *layers.time_axis;
-  uint32_t layer = 0;
-  for (uint32_t detector = 0; detector < dem.detectors; detector++) {
-    Coordinates space = dem.coordinates[detector];
-    if (detector != 0 && space[axis] != dem.coordinates[detector - 1][axis]) layer++;
-    space[axis] = 0;
-    std::ranges::replace_if(
-        space, [](double value) { return std::isnan(value); }, HUGE_VAL);
-    const auto [entry, is_new] = places.try_emplace(space, Place{layer, layer});
-    if (is_new) continue;
-    Place& place = entry->second;
-    place.is_shared |= place.last_layer == layer;
-    place.last_layer = layer;
-    place.gaps++;
-  }
-  double spanned = 0;
-  double gaps = 0;
-  for (const auto& [space, place] : places) {
-    if (place.is_shared) continue;
-    spanned += place.last_layer - place.first_layer;
-    gaps += place.gaps;
-  }
-  // A few detectors don't speak for the circuit.
-  constexpr double kLeastShare = 0.1;
-  return gaps > kLeastShare * dem.detectors ? std::optional(spanned / gaps) : std::nullopt;
 }
 
 }  // namespace seamgrid

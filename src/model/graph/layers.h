@@ -24,8 +24,4 @@ enum class Edition { kCurrent, kWithRoundsOfHeralds, kFormer };
 /// Throws `Error` past a limit.
 Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition);
 
-/// The mean number of rounds from a detector to the next with the same coordinates in space: 1 in a surface
-/// code, and 3 in a honeycomb code. Nothing unless the coordinates give the time and tell checks apart.
-std::optional<double> find_check_spacing(const FlatDem& dem, const Layers& layers);
-
 }  // namespace seamgrid

@@ -18,6 +18,7 @@
 #include "noise/compile.h"
 #include "noise/generator.h"
 #include "noise/unmatched.h"
+#include "sweep/devices/rising_axes.h"
 #include "sweep/python.h"
 
 namespace seamgrid {
@@ -145,7 +146,7 @@ Device compile_device(std::string_view description, const std::string& name) {
           "the qubits of that error a little noise of their own");
     }
     Device device(model, compile_noise(exact_noise.empty() ? whole_errors : exact_noise, model));
-    device.facts = {.unmatched_errors = unmatched, .check_spacing = compiled.check_spacing};
+    device.facts = {.unmatched_errors = unmatched, .axes = compiled.axes};
     std::vector<std::string>& former_ids = device.facts.former_noise_ids;
     if (exact_noise.empty()) former_ids.push_back(noise_id(independent_noise(compiled)));
     for (const NoisyModel& earlier : compiled.earlier) {
@@ -171,7 +172,7 @@ Device mismatched_device(const StimFile& file, ByteView circuit) {
                                           model.observable_count());
     if (own != given) throw Error("it has {}, but {} has {}", own, file.decoder_dem.string(), given);
     Device device(model, compile_noise(noise, model));
-    device.facts.check_spacing = compiled.check_spacing;
+    device.facts = {.axes = compiled.axes, .rising_axes = rising_axes(text_of(circuit))};
     return device;
   } catch (const Error& error) {
     throw Error("{}: {}", file.path.string(), error.what());
@@ -265,8 +266,13 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
                                                     const std::string& name, ByteView content) {
   const std::string key =
       content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
+  const auto build = [&] {
+    Device device = compile_device(describe_device(arguments, name, content), name);
+    device.facts.rising_axes = rising_axes(text_of(content));
+    return device;
+  };
   return once(key, [&] {
-    if (directory_.empty()) return share(compile_device(describe_device(arguments, name, content), name));
+    if (directory_.empty()) return share(build());
     // The cache only saves time, so nothing that happens to it may end the sweep.
     const Path file = directory_ / (key + ".device");
     Fd held;
@@ -279,7 +285,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
     } catch (const std::runtime_error& error) {
       spdlog::debug("the model cache can't be read: {}", error.what());
     }
-    Device device = compile_device(describe_device(arguments, name, content), name);
+    Device device = build();
     try {
       if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
       write_all(held, stored_form(device), file);
