@@ -153,6 +153,7 @@ bool run_sweep(const SweepOptions& options) {
   std::optional<StatusLine> status;  // It must outlast the cluster's threads.
   SweepCluster cluster(options.cluster_file, out);
   Tallies earlier = out.read_tallies();
+  const uint32_t number = out.next_run(earlier);
   ModelCache cache;
   const bool has_cluster = !options.cluster_file.empty();
   std::vector<PreparedEntry> entries = prepare(workload, cache, has_cluster);
@@ -165,7 +166,7 @@ bool run_sweep(const SweepOptions& options) {
   options.on_ready();
 
   status.emplace().show("Opening the streams");
-  const RunIdentity run{workload.seed.value_or(fresh_seed()), out.next_run(), random_name(), cluster.name(),
+  const RunIdentity run{workload.seed.value_or(fresh_seed()), number, random_name(), cluster.name(),
                         out.inode()};
   const StreamService service =
       paths.logged.empty() ? StreamService{} : cluster.connect(paths.logged, run.tag, [&] {
@@ -195,6 +196,7 @@ bool run_sweep(const SweepOptions& options) {
             record["on_cluster"] = has_cluster;
             recorder.start();
             out.add_run(record, workload.text);
+            tallies.last_run = run.number;
             if (run.number > 1)
               status->say(
                   fmt::format("Adding run {} to the results in {}.", run.number, options.out.string()));

@@ -180,6 +180,7 @@ Listing listing_of(StatsTable table, const Tallies& tallies) {
     if (point == tallies.points.end()) {
       rows.leave_out_misnamed();
       rows.leave_out_copies();
+      listing.others[strong_id] = rows.sum();
       continue;
     }
     const OwnShots& own = tallies.own_of(strong_id);

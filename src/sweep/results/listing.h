@@ -15,7 +15,7 @@ struct Listing {
   std::string whole;
   /// Rows to append instead, if that is enough.
   std::optional<std::string> gains;
-  /// By `strong_id`, for the tallies' points: the sum of others' rows.
+  /// By `strong_id`: the sum of others' rows.
   std::map<std::string, Tally> others;
   std::string left_out;  ///< As `StatsTable::left_out`, of `whole`.
 };

@@ -201,7 +201,20 @@ void OutDirectory::note_open_runs(Tallies tallies) const {
 
 nlohmann::ordered_json OutDirectory::runs() const { return read_runs()["runs"]; }
 
-uint32_t OutDirectory::next_run() const { return runs().size() + 1; }
+uint32_t OutDirectory::next_run(const Tallies& tallies) const {
+  uint32_t last = tallies.last_run;
+  for (const auto& [strong_id, own] : tallies.own) {
+    for (const auto& [label, shots] : own) last = std::max(last, RunIdentity::number_in(label));
+  }
+  const uint32_t next = runs().size() + 1;
+  if (next <= last) {
+    throw Error(
+        "{} is older than the {} beside it, which has a run {}, so a new run could repeat the noise of an "
+        "old one; restore the newer file, or choose another --out",
+        (path() / kRunsFile).string(), kTalliesFile, last);
+  }
+  return next;
+}
 
 void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workload) const {
   nlohmann::ordered_json json = read_runs();
@@ -229,7 +242,10 @@ void OutDirectory::write(const std::string& name, std::string_view text) const {
 }
 
 std::string OutDirectory::free_name(std::string name) const {
-  while (fs::exists(path() / name)) name.insert(name.rfind('/') + 1, "copy-of-");
+  const std::string wanted = name;
+  for (uint64_t copy = 1; fs::exists(path() / name); ++copy)
+    name.assign(wanted).insert(wanted.rfind('/') + 1,
+                               copy == 1 ? "copy-of-" : fmt::format("copy-{}-of-", copy));
   return name;
 }
 

@@ -36,8 +36,8 @@ class OutDirectory {
 
   /// The records in run.json.
   nlohmann::ordered_json runs() const;
-  /// From 1.
-  uint32_t next_run() const;
+  /// From 1. Throws `Error` if its `tallies` have had a run of that number, whose noise it would repeat.
+  uint32_t next_run(const Tallies& tallies) const;
   /// Adds that run to run.json with a copy of its workload. The last run's report becomes report-N.json.
   void add_run(nlohmann::ordered_json record, std::string_view workload) const;
   void write_report(const nlohmann::ordered_json& report) const;
@@ -48,7 +48,8 @@ class OutDirectory {
   /// Makes stats.csv what `plan` says for its text, and returns that plan.
   Listing update_stats(const std::function<Listing(std::string_view)>& plan, Rows rows) const;
   void write(const std::string& name, std::string_view text) const;
-  /// `name`, with `copy-of-` before it for as long as it is taken. The user's own files may lie here too.
+  /// `name`, with `copy-of-`, `copy-2-of-` and so on before it if it is taken. The user's own files may lie
+  /// here too.
   std::string free_name(std::string name) const;
   /// Null if there is none.
   nlohmann::ordered_json read_runs() const;

@@ -182,7 +182,7 @@ TEST_F(Out, KeepsTheUsersOwnWorkloadAndEarlierReports) {
   out.write_report("first");
   out.add_run({}, "");
   EXPECT_THAT(read("report-1.json"), HasSubstr("first"));
-  EXPECT_EQ(out.next_run(), 3);
+  EXPECT_EQ(out.next_run({}), 3);
 }
 
 TEST_F(Out, KeepsTheUsersOwnFiguresAndRunJson) {
@@ -592,6 +592,27 @@ TEST_F(Out, ThousandsOfRunsMakeNoFieldTooLongForSinter) {
   for (run.seed = UINT64_MAX; run.number < 5000; ++run.number) count(tallies, 10);
   out.write_stats(tallies, Rows::kAppend);
   EXPECT_EQ(listed().shots, 50000);
+}
+
+TEST_F(Out, ANewPointStartsFromOthersRowsOfIt) {
+  OutDirectory(path).write_tallies({});
+  write("stats.csv", header + row_of("9.1", 900));
+  Tallies tallies = OutDirectory(path).read_tallies();
+  for (int again = 0; again < 2; ++again) {
+    tallies.add_points({point});
+    EXPECT_EQ(tallies.points.at("a").tally.shots, 900);
+  }
+  EXPECT_EQ(extend(100), 1000);
+}
+
+TEST_F(Out, SetsAsideAnyNumberOfFiles) {
+  extend(100);
+  for (int time = 1; time <= 40; ++time) {
+    write("stats.csv", std::to_string(time));
+    extend(100);
+  }
+  EXPECT_EQ(read("copy-of-unread-stats.csv"), "2");
+  EXPECT_EQ(read("copy-39-of-unread-stats.csv"), "40");
 }
 
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {

@@ -1,6 +1,7 @@
 #include "sweep/results/tallies.h"
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 namespace seamgrid {
@@ -84,6 +85,13 @@ NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) co
 
 std::string RunIdentity::label() const { return fmt::format("{}.{}", seed, number); }
 
+uint32_t RunIdentity::number_in(std::string_view label) {
+  uint32_t number = 0;
+  label.remove_prefix(label.rfind('.') + 1);
+  std::from_chars(label.data(), label.data() + label.size(), number);
+  return number;
+}
+
 Tally sum_of(const OwnShots& own) {
   Tally sum;
   for (const auto& [run, shots] : own) sum += shots.counted;
@@ -97,9 +105,10 @@ const OwnShots& Tallies::own_of(const std::string& strong_id) const {
 }
 
 void Tallies::add_up(const std::map<std::string, Tally>& others) {
+  unclaimed = others;
   for (auto& [strong_id, point] : points) {
     point.tally = sum_of(own_of(strong_id));
-    if (const auto theirs = others.find(strong_id); theirs != others.end()) point.tally += theirs->second;
+    if (const auto theirs = unclaimed.extract(strong_id)) point.tally += theirs.mapped();
   }
 }
 
@@ -162,6 +171,7 @@ void Tallies::add_points(const std::vector<SweepPoint>& added_points) {
     SweepPoint earlier = std::exchange(kept, point);
     kept.tally = std::move(earlier.tally);
     kept.split = std::move(earlier.split);
+    if (const auto theirs = unclaimed.extract(point.strong_id)) kept.tally += theirs.mapped();
   }
 }
 
@@ -209,6 +219,7 @@ void Tallies::forget(const std::vector<bool>& gone) {
 
 nlohmann::json stored_form(const Tallies& tallies) {
   nlohmann::json stored = tallies;
+  if (tallies.last_run != 0) stored["last_run"] = tallies.last_run;
   for (const auto& [strong_id, point] : tallies.points) {
     if (point.is_estimated()) stored["points"][strong_id]["split"] = point.split;
   }
@@ -224,6 +235,7 @@ Tallies tallies_from(nlohmann::json stored) {
   for (nlohmann::json& run : stored.at("open_runs")) run.emplace("owed", nlohmann::json::array());
   if (stored.at("version") < kTalliesVersion) stored["own"] = nlohmann::json::object();
   auto tallies = stored.get<Tallies>();
+  tallies.last_run = stored.value("last_run", 0U);
   for (auto& [strong_id, point] : tallies.points)
     point.split = stored["points"][strong_id].value("split", SplitTally());
   std::set<std::string> open_points;

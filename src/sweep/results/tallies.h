@@ -29,6 +29,8 @@ struct RunIdentity {
   NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;
   /// Names its shots in stats.csv. Runs that agree in it draw the same noise, so their shots can't be added.
   std::string label() const;
+  /// The `number` in a `label`, or 0.
+  static uint32_t number_in(std::string_view label);
 };
 
 /// Errors of one stream that are counted, but whose shots no file has yet. They can be found again.
@@ -79,6 +81,10 @@ struct Tallies {
   std::vector<OpenStream> open_streams;
   /// By `strong_id`. Invariant in a directory: a point's tally is the sum of these, and of others' rows.
   std::map<std::string, OwnShots> own;
+  /// By `strong_id`: others' rows of points that this lacks so far. It isn't stored.
+  std::map<std::string, Tally> unclaimed;
+  /// The number of the latest run that has added anything. Earlier releases leave it 0.
+  uint32_t last_run = 0;
 
   const OwnShots& own_of(const std::string& strong_id) const;
   /// Makes each point's tally the sum of its own shots and of `others`, which is by `strong_id`.
