@@ -1,14 +1,16 @@
 """`seamgrid explain` finds a failed shot again, with the faults that were drawn."""
 
 import json
+import shutil
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import sinter
 
 import seamgrid as sg
-from harness import Cluster, seamgrid, wait_until
+from harness import ROOT, Cluster, seamgrid, wait_until
 from jobs import leads
 from noisy_circuits import noisy_idling
 from seamgrid.circuits import modular_memory
@@ -69,3 +71,68 @@ def test_a_job_of_tasks_saves_a_sweeps_failed_shots_though_its_lead_is_killed(
     assert sorted(text.count("\n") for text in saved[0].values()) == [1, 140, 140]
     with pytest.raises(sg.Error, match="at most 5000 here"):
         sg.Cluster(cluster.file).submit(tasks, max_errors=1, save_failures=5001)
+
+
+def drawn_and_saved(out: Path, failure: int) -> tuple[list[int], list[int]]:
+    """The defects of that shot by `explain`, and by the sweep's own files."""
+    seamgrid("explain", out, "--failure", failure)
+    (described,) = out.glob(f"failed_shots/*-failure{failure}.json")
+    lines = [
+        line for file in sorted(out.glob("failed_shots/*.dets")) for line in file.read_text().splitlines()
+    ]
+    saved = [int(word[1:]) for word in lines[failure - 1].split() if word[0] == "D"]
+    return json.loads(described.read_text())["defects"], saved
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_it_goes_by_what_each_run_did_and_not_by_the_workload_as_it_is(
+    tmp_path: Path, is_stored: bool
+) -> None:
+    flags = ("--plots=false", "--save_failures", 100, "--seed", 1)
+    runs = [{**SMALL, "max_shots": 40, "logged": True, "count": 4}, {**SMALL, "max_shots": 80}]
+    out = tmp_path / "out"
+    if is_stored:  # c689fd7a made those runs.
+        shutil.copytree(ROOT / "tests" / "stored" / "sweep-v4", out)
+        listed = json.loads((out / "run.json").read_text())
+        for run in listed["runs"]:
+            run["source"] = str(tmp_path / "workload.toml")
+        (out / "run.json").write_text(json.dumps(listed))
+    else:
+        for entry in runs:
+            Sweep(tmp_path, entry).run(None, *flags)
+    for entry in runs:
+        (row,) = Sweep(tmp_path, entry).stats()
+        assert "those of streams" in seamgrid("explain", out, check=False).stderr
+        drawn, saved = drawn_and_saved(out, row.errors)
+        assert drawn == saved
+
+
+def test_a_postselected_point_is_unlogged_on_a_cluster_too(cluster_file: Path, tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_errors": 3, "postselected_detectors": [0]})
+    sweep.run(None, "--plots=false", "--save_failures", 3, "--cluster", cluster_file)
+    drawn, saved = drawn_and_saved(sweep.out, 3)
+    assert drawn == saved
+
+
+def test_it_refuses_a_fetch_that_gave_all_shots_to_the_first_run(cluster_file: Path, tmp_path: Path) -> None:
+    job = sg.Cluster(cluster_file).submit(Sweep(tmp_path, {**SMALL, "max_errors": 2}).workload).wait()
+    sweep = Sweep(tmp_path, {**SMALL, "max_errors": 5})
+    seamgrid("job", "extend", job.id, sweep.workload, "--cluster", cluster_file)
+    job.wait().fetch(sweep.out)
+    job.delete()
+    seamgrid("explain", sweep.out, "--failure", 4)
+    tallies = json.loads((sweep.out / "tallies.json").read_text())
+    del tallies["own"]  # As 843e18f wrote it.
+    (sweep.out / "tallies.json").write_text(json.dumps(tallies | {"version": 2}))
+    assert "into a new directory" in seamgrid("explain", sweep.out, "--failure", 4, check=False).stderr
+
+
+def test_several_at_once_draw_their_own_shots(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_errors": 4})
+    sweep.run(None, "--plots=false", "--save_failures", 4)
+    draft = sweep.out / "failed_shots" / ".sweep-draft"
+    draft.write_text("of the directory's holder")
+    with ThreadPoolExecutor(4) as pool:
+        for drawn, saved in pool.map(drawn_and_saved, [sweep.out] * 4, range(1, 5)):
+            assert drawn == saved
+    assert draft.exists()

@@ -4,7 +4,6 @@
 #include "cli/command.h"
 #include "sweep/failed_shot.h"
 #include "sweep/python.h"
-#include "sweep/results/drafts.h"
 #include "sweep/results/replay.h"
 #include "sweep/sweep.h"
 #include "sweep/unlogged.h"
@@ -38,17 +37,40 @@ std::string chosen_point(const Tallies& tallies, const std::string& start) {
   return ids[0];
 }
 
-PreparedEntry entry_of(const std::string& id, const Path& workload, StatusLine& status) {
+/// Throws `Error` unless the run's `record` shows that it counted the point without streams.
+PreparedEntry entry_of(const std::string& id, const nlohmann::ordered_json& record,
+                       const Arguments& arguments, StatusLine& status) {
+  const bool has_cluster = !record.contains("job") && record.value("on_cluster", true);
+  const auto refusal = [&] {
+    return Error(
+        "run {} used --cluster, a clock or an earlier release for that point, so its shots may have been "
+        "those of streams; sweep again",
+        record.at("run").dump());
+  };
+  const bool lists_entries = record.contains("entries");
+  const auto is_unlogged = [&](const auto& entry) {
+    return entry.at("strong_id") == id && entry.value("unlogged", false);
+  };
+  if (lists_entries ? std::ranges::none_of(record["entries"], is_unlogged) : has_cluster) throw refusal();
+
+  const Path source = std::filesystem::absolute(
+      arguments.workload.empty() ? Path(record.at("source").get<std::string>()) : arguments.workload);
+  const bool is_gone = arguments.workload.empty() && !std::filesystem::exists(source);
+  // Without the list, only the run's own copy says which points had a clock.
+  const Path workload =
+      lists_entries && !is_gone ? source : arguments.results / record.at("workload").get<std::string>();
+  const WorkloadChanges changes{.seconds = 1,
+                                .folder = is_gone ? std::nullopt : std::optional(source.parent_path())};
   ModelCache cache;
-  std::vector<PreparedEntry> entries = build_models(read_workload(workload, {.seconds = 1}), cache, status);
+  std::vector<PreparedEntry> entries = build_models(read_workload(workload, changes), cache, status);
   continue_known_points({id}, entries);
-  for (const PreparedEntry& entry : choose_paths(entries, /*has_cluster=*/false).unlogged) {
-    if (entry.point.strong_id == id) return entry;
-  }
-  throw Error(
-      "{} has no point {:.16} without a clock. If it or its files have changed, give the original with "
-      "--workload",
-      workload.string(), id);
+  const auto id_of = [](const PreparedEntry& entry) { return entry.point.strong_id; };
+  if (!lists_entries &&
+      std::ranges::count(choose_paths(entries, /*has_cluster=*/false).logged, id, id_of) != 0)
+    throw refusal();
+  if (const auto entry = std::ranges::find(entries, id, id_of); entry != entries.end()) return *entry;
+  throw Error("{} has no point {:.16}. If it or its files have changed, give the original with --workload",
+              workload.string(), id);
 }
 
 /// Of the shot that was a run's so manyth error.
@@ -62,17 +84,19 @@ uint64_t number_of(const ShotSource& source, const Tally& counted, uint64_t fail
   return found.failed_shots.back().shot;
 }
 
-Path workload_of(const nlohmann::ordered_json& record, const Arguments& arguments) {
-  if (!record.contains("job") && record.value("on_cluster", true)) {
-    throw Error(
-        "run {} used --cluster or an earlier release, so its shots may have been those of streams; sweep "
-        "again",
-        record.at("run").dump());
+/// A job reports only its totals so far. A fetch by an earlier release, or after a restore, may have put them
+/// under another run. `errors` are those that the directory has up to run `number`.
+void check_fetched(const Path& results, uint32_t number, const std::string& id, uint64_t errors) {
+  auto report = read_results_json(results / fmt::format("report-{}.json", number), kResultsVersion);
+  uint64_t reported = 0;
+  for (const auto& point : report["points"]) {
+    if (point.at("strong_id") == id) reported = point.at("errors");
   }
-  if (!arguments.workload.empty()) return arguments.workload;
-  const Path source = record.at("source").get<std::string>();
-  return std::filesystem::exists(source) ? source
-                                         : arguments.results / record.at("workload").get<std::string>();
+  if (report["run"] != number || reported != errors) {
+    throw Error(
+        "{} doesn't show which of the job's runs counted that error; fetch the job into a new directory",
+        results.string());
+  }
 }
 
 int run(const Arguments& arguments) {
@@ -86,19 +110,20 @@ int run(const Arguments& arguments) {
     const RunIdentity identity{record.at("seed"), record.at("run")};
     const Tally counted = own.contains(identity.label()) ? own.at(identity.label()).counted : Tally();
     const uint64_t failure = arguments.failure - std::exchange(earlier, earlier + counted.errors);
+    if (record.contains("job") && &record != &runs.back())
+      check_fetched(results, identity.number, id, earlier);
     if (failure > counted.errors) continue;
     StatusLine status;
     const Replay replay = Replay::read(Replay::path_in(results, id, identity.number));
     const bool is_saved = failure <= replay.shots.size();
-    const ShotSource source = !is_saved
-                                  ? shots_of(entry_of(id, workload_of(record, arguments), status), identity)
-                                  : replay.source(identity.noise_key(id, 0));
+    const ShotSource source = !is_saved ? shots_of(entry_of(id, record, arguments, status), identity)
+                                        : replay.source(identity.noise_key(id, 0));
     const Path file = results / "failed_shots" / fmt::format("{:.16}-failure{}.json", id, arguments.failure);
     const std::string shot = describe_shot(source, is_saved ? replay.shots[failure - 1]
                                                             : number_of(source, counted, failure, status))
                                  .dump();
     make_directories(file.parent_path());
-    replace_result(file, shot + '\n');
+    replace_file(file, bytes_of(shot + '\n'), 0666);
     status.say("");
     fmt::print("{}", printable(run_python("seamgrid._shot_plot", {std::filesystem::absolute(file)})));
     return 0;

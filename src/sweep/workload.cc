@@ -356,7 +356,7 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
   if (changes.seconds) workload.seconds = changes.seconds;
   if (changes.seed) workload.seed = changes.seed;
 
-  const Path folder = std::filesystem::absolute(file).parent_path();
+  const Path folder = changes.folder.value_or(std::filesystem::absolute(file).parent_path());
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
     const TomlTable table = value.table({"user",

@@ -96,7 +96,8 @@ struct Workload {
 struct WorkloadChanges {
   std::optional<double> seconds;
   std::optional<uint64_t> seed;
-  double scale = 1;  ///< Multiplies every rate.
+  double scale = 1;            ///< Multiplies every rate.
+  std::optional<Path> folder;  ///< Where its paths start, if the file is a copy.
 };
 
 constexpr double kMaxSweepSeconds = 1e8;
