@@ -33,7 +33,11 @@ struct Tally {
   std::vector<GapCount> by_gap;
   /// By the other decoder's name. Only unlogged points have any. Those that are all 0 are left out.
   std::map<std::string, Rivalry> versus;
-  SG_FIELDS(shots, errors, discards, seconds, observable_errors, by_gap, versus)
+  /// More of the same, by the other decoder's name, a colon, and: `discards`; `L0` and so on, for its
+  /// `observable_errors`; or `itemized`, for those of its shots that these cover, since earlier releases
+  /// count none of them. Zeros are left out.
+  std::map<std::string, uint64_t> versus_items;
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors, by_gap, versus, versus_items)
   bool operator==(const Tally&) const = default;
 
   void add_observable_errors(size_t observable, uint64_t count) {
@@ -55,6 +59,10 @@ struct Tally {
     }
   }
 
+  void add_versus_item(const std::string& key, uint64_t count) {
+    if (count != 0) versus_items[key] += count;
+  }
+
   /// Of a shot in which a model's `observables` that have a bit in `mistakes` were predicted wrongly.
   void add_error(std::span<const uint64_t> mistakes, uint32_t observables) {
     ++errors;
@@ -71,6 +79,7 @@ struct Tally {
       add_observable_errors(i, other.observable_errors[i]);
     for (size_t bin = 0; bin < other.by_gap.size(); ++bin) add_to_gap_bin(bin, other.by_gap[bin]);
     for (const auto& [decoder, counts] : other.versus) add_rivalry(decoder, counts);
+    for (const auto& [key, count] : other.versus_items) add_versus_item(key, count);
     return *this;
   }
 
@@ -93,6 +102,9 @@ struct Tally {
       std::ranges::transform(now, counts, counts.begin(), gain);
       gained.add_rivalry(decoder, counts);
     }
+    for (const auto& [key, now] : versus_items)
+      gained.add_versus_item(
+          key, before.versus_items.contains(key) ? gain(now, before.versus_items.at(key)) : now);
     return gained;
   }
 

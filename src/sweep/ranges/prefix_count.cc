@@ -72,7 +72,7 @@ void PrefixCount::count_range(const RangeOutcome& outcome) {
   const uint64_t discards =
       std::ranges::lower_bound(outcome.discarded, count_.shots) - outcome.discarded.begin();
   count_.discards += discards;
-  count_rivals(outcome, count_.shots - outcome.range.first - discards);
+  count_rivals(outcome, count_.shots - outcome.range.first - discards, discards);
   for (uint64_t i = 0, shot = outcome.range.first; i < outcome.least_gaps.size() && shot < count_.shots;
        ++i, ++shot) {
     if (std::ranges::binary_search(outcome.discarded, shot)) continue;
@@ -81,7 +81,9 @@ void PrefixCount::count_range(const RangeOutcome& outcome) {
   }
 }
 
-void PrefixCount::count_rivals(const RangeOutcome& outcome, uint64_t kept) {
+void PrefixCount::count_rivals(const RangeOutcome& outcome, uint64_t kept, uint64_t discards) {
+  const Model& model = source_.device->model;
+  const size_t words = observable_words(model);
   const auto counted = [&](const std::vector<uint64_t>& shots) {
     return std::span(shots.begin(), std::ranges::lower_bound(shots, count_.shots));
   };
@@ -90,8 +92,17 @@ void PrefixCount::count_rivals(const RangeOutcome& outcome, uint64_t kept) {
     const std::span theirs = counted(outcome.rivals_failed[i]);
     const uint64_t both =
         std::ranges::count_if(theirs, [&](uint64_t shot) { return std::ranges::binary_search(ours, shot); });
-    count_.add_rivalry(decoder_name(source_.rivals.at(i), source_.device->model),
-                       {kept, both, ours.size() - both, theirs.size() - both});
+    const std::string name = decoder_name(source_.rivals.at(i), model);
+    count_.add_rivalry(name, {kept, both, ours.size() - both, theirs.size() - both});
+    if (model.observable_count() == 1 && source_.postselection.empty()) continue;
+    Tally rival;
+    for (size_t error = 0; error < theirs.size(); ++error)
+      rival.add_error(std::span(outcome.rivals_mistakes[i]).subspan(error * words, words),
+                      model.observable_count());
+    for (size_t observable = 0; observable < rival.observable_errors.size(); ++observable)
+      count_.add_versus_item(fmt::format("{}:L{}", name, observable), rival.observable_errors[observable]);
+    count_.add_versus_item(name + ":discards", discards);
+    count_.add_versus_item(name + ":itemized", kept);
   }
 }
 

@@ -37,8 +37,8 @@ class PrefixCount {
  private:
   /// Of a range that starts where the count ends.
   void count_range(const RangeOutcome& outcome);
-  /// Of that range's shots that were counted, which are `kept` without the discarded.
-  void count_rivals(const RangeOutcome& outcome, uint64_t kept);
+  /// Of that range's shots that were counted.
+  void count_rivals(const RangeOutcome& outcome, uint64_t kept, uint64_t discards);
 
   ShotSource source_;
   std::vector<StopRules> rules_;  ///< Less what earlier runs have counted.

@@ -103,6 +103,7 @@ void RangeDecoder::decode_by_rivals(ShotRange drawn, RangeOutcome& outcome) {
   const Round length = source_.shot_length;
   const std::span all = std::span(predicted_).first(drawn.shots * words_);
   outcome.rivals_failed.resize(rivals_.size());
+  outcome.rivals_mistakes.resize(rivals_.size());
   for (size_t i = 0; i < rivals_.size(); ++i) {
     const bool all_predicted = drawn.shots > 1 && rivals_[i].predict_together(length, sample_.defects, all);
     for (uint64_t shot = 0; shot < drawn.shots; ++shot) {
@@ -113,6 +114,7 @@ void RangeDecoder::decode_by_rivals(ShotRange drawn, RangeOutcome& outcome) {
           std::ranges::binary_search(outcome.discarded, drawn.first + shot))
         continue;
       outcome.rivals_failed[i].push_back(drawn.first + shot);
+      std::ranges::copy(predicted, std::back_inserter(outcome.rivals_mistakes[i]));
       outcome.unexplained += !is_explained;
     }
   }

@@ -37,7 +37,8 @@ struct RangeOutcome {
   uint64_t defects = 0;
   std::vector<Gap> least_gaps;  ///< By shot, if the source asks.
   uint64_t unexplained = 0;     ///< Shots that got no correction that cancels their syndrome.
-  std::vector<std::vector<uint64_t>> rivals_failed;  ///< By the source's rival, as `failed`.
+  std::vector<std::vector<uint64_t>> rivals_failed;    ///< By the source's rival, as `failed`.
+  std::vector<std::vector<uint64_t>> rivals_mistakes;  ///< The same, as `mistakes`.
 };
 
 /// How one segment compared with the reference decoder's.

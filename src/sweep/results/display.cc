@@ -163,8 +163,8 @@ std::string counted(size_t count, std::string_view noun) {
 std::string points_table(const Json& points) {
   const Row keys = columns_of(points);
   std::vector<Row> rows{keys};
-  rows[0].insert(rows[0].end(),
-                 {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
+  rows[0].insert(rows[0].end(), {"rule", "shots", "discards", "errors", "per shot (95% interval)",
+                                 "per round (95% interval)"});
   rows[0].insert(rows[0].end(), {"only this wrong : only the other", "time left"});
   std::string notes;
   const auto count_cell = [](const Json& point, const char* key) {
@@ -175,6 +175,7 @@ std::string points_table(const Json& points) {
     for (const std::string& key : keys) row.push_back(cell(point.value(key, Json())));
     const bool superseded = point.at("superseded");
     row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), count_cell(point, "shots"),
+                           point.value("discards", Json(0)) == 0 ? "-" : count_cell(point, "discards"),
                            count_cell(point, "errors"), rate_cell(point, "shot"), rate_cell(point, "round")});
     row.push_back(versus_cell(point));
     const Json left = point.value("seconds_left", Json(0));

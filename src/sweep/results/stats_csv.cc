@@ -98,6 +98,8 @@ constexpr std::string_view kVersus = "versus:";
 /// `key` is such as "seamgrid-plain-2:both".
 void read_rivalry(std::string_view key, uint64_t count, Tally& tally) {
   const size_t colon = key.rfind(':');
+  if (std::ranges::count(kRivalryParts, key.substr(colon + 1)) == 0)
+    return tally.add_versus_item(std::string(key), count);
   Rivalry counts{};
   for (size_t i = 0; i < counts.size(); ++i)
     counts[i] = key.substr(colon + 1) == kRivalryParts[i] ? count : 0;
@@ -172,6 +174,7 @@ StatsRow StatsRow::of(const SweepPoint& point, const Tally& tally, std::vector<S
       if (rivalry[i] > 0) counts[fmt::format("{}{}:{}", kVersus, decoder, kRivalryParts[i])] = rivalry[i];
     }
   }
+  for (const auto& [key, count] : tally.versus_items) counts[fmt::format("{}{}", kVersus, key)] = count;
   for (const auto& [run, from, to, shots] : labels)
     counts[fmt::format("run:{}:{}-{}", run, from, to)] = shots;
   return {.tally = tally,

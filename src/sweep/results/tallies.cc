@@ -16,6 +16,7 @@ void to_json(nlohmann::json& json, const Tally& tally) {
           {"observable_errors", tally.observable_errors},
           {"by_gap", tally.by_gap}};
   if (!tally.versus.empty()) json["versus"] = tally.versus;
+  if (!tally.versus_items.empty()) json["versus_items"] = tally.versus_items;
 }
 
 void from_json(const nlohmann::json& json, Tally& tally) {
@@ -26,6 +27,7 @@ void from_json(const nlohmann::json& json, Tally& tally) {
            json.at("observable_errors"),
            json.at("by_gap")};
   if (json.contains("versus")) json.at("versus").get_to(tally.versus);
+  if (json.contains("versus_items")) json.at("versus_items").get_to(tally.versus_items);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded,
