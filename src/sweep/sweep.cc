@@ -166,8 +166,12 @@ bool run_sweep(const SweepOptions& options) {
   options.on_ready();
 
   status.emplace().show("Opening the streams");
-  const RunIdentity run{workload.seed.value_or(fresh_seed()), number, random_name(), cluster.name(),
-                        out.inode()};
+  const RunIdentity run{workload.seed.value_or(fresh_seed()),
+                        number,
+                        random_name(),
+                        cluster.name(),
+                        out.inode(),
+                        out.lock_id()};
   const StreamService service =
       paths.logged.empty() ? StreamService{} : cluster.connect(paths.logged, run.tag, [&] {
         if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");

@@ -33,7 +33,14 @@ std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdent
     const bool is_own = stream.run == own.tag;
     const RunIdentity& run = tallies.open_runs.at(stream.run).identity;
     if (run.cluster != own.cluster) continue;
-    if (!is_own && survey.clients.contains(stream.run)) continue;
+    // A node may list the connection of a machine that lost power for a quarter of an hour.
+    const bool has_ended = is_own || (own.lock != 0 && run.lock == own.lock);
+    if (!has_ended && survey.clients.contains(stream.run)) {
+      if (warned.insert(run.tag).second)
+        spdlog::warn("a node still has a connection from run {}, so its streams are left for a later run",
+                     run.number);
+      continue;
+    }
     if (const auto there = by_name.find(stream.name.name); there != by_name.end()) {
       if (run.directory == own.directory || run.directory == 0) {
         found.push_back({i, there->second});

@@ -9,9 +9,10 @@ namespace seamgrid {
 /// shots that were saved with their streams' cursors, saves them, and only then deletes the streams, so it
 /// can be killed and repeated at any point.
 ///
-/// A run has ended if the caller holds the directory that it had locked, and no node has a connection from
-/// it. A copy can't tell, since the run may only be cut off. So its streams are left alone, and stay in the
-/// tallies for a later run, and so do those that this user can't see, or that can't be read now.
+/// A run has ended if the caller holds the lock that it had; or else has its directory, and no node has a
+/// connection from it. A copy can't tell, since the run may only be cut off. So its streams are left alone,
+/// and stay in the tallies for a later run, and so do those that this user can't see, or that can't be read
+/// now.
 void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder);
 
 }  // namespace seamgrid

@@ -139,6 +139,20 @@ TEST_F(KilledRun, NothingIsTouchedWhileItIsAlive) {
   EXPECT_EQ(cluster.stream_count(), 3);
 }
 
+TEST_F(KilledRun, ItsLockShowsItDeadThoughANodeStillListsIt) {
+  cluster.clients = {"killed"};
+  Recorder recorder = open();
+  const RunIdentity next{.tag = "next", .cluster = "c", .directory = out.inode(), .lock = out.lock_id()};
+  uint64_t& lock = recorder.tallies().open_runs.at("killed").identity.lock;
+  lock = next.lock + 1;  // This is a snapshot, with the same inode.
+  collect_leftovers(service, next, recorder);
+  EXPECT_EQ(cluster.stream_count(), 3);
+  lock = next.lock;
+  collect_leftovers(service, next, recorder);
+  EXPECT_EQ(cluster.stream_count(), 0);
+  EXPECT_EQ(stored(), whole);
+}
+
 TEST_F(KilledRun, ACopyTouchesNothingThoughNoNodeHearsFromIt) {
   const TemporaryDirectory elsewhere;
   std::filesystem::copy(directory.path() / "tallies.json", elsewhere.path());

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/file_lock.h"
+#include "base/hash.h"
 #include "sweep/results/drafts.h"
 #include "sweep/results/stats_file.h"
 
@@ -80,14 +82,14 @@ void OutDirectory::lock() {
     const Path file = path() / lock_name_;
     const bool is_anothers = access(file.c_str(), W_OK) != 0 && errno == EACCES && fs::exists(file);
     Fd lock = open_file(file, is_anothers ? O_RDONLY : O_RDWR | O_CREAT, 0666);
-    const bool is_held = take(lock, is_anothers ? LOCK_SH : LOCK_EX);
+    is_locked_ = take(lock, is_anothers ? LOCK_SH : LOCK_EX);
     if (!is_at(lock, file)) continue;
     locks_.push_back(std::move(lock));
     if (is_anothers) {
       lock_name_ += "+";
       continue;
     }
-    if (!is_held) {
+    if (!is_locked_) {
       spdlog::warn("{} can't be locked, so take care that no other sweep{} uses it meanwhile",
                    path().string(), is_held_here ? " on another machine" : "");
     }
@@ -103,6 +105,12 @@ uint64_t OutDirectory::inode() const {
   struct stat status {};
   if (fstat(directory_.get(), &status) != 0) throw_errno("can't examine the output directory");
   return status.st_ino;
+}
+
+uint64_t OutDirectory::lock_id() const {
+  struct statvfs system {};
+  if (!is_locked_ || fstatvfs(directory_.get(), &system) != 0) return 0;
+  return checksum(bytes_of(fmt::format("{} {}", system.f_fsid, inode())));
 }
 
 nlohmann::ordered_json OutDirectory::read_runs() const {

@@ -20,6 +20,9 @@ class OutDirectory {
   Path path() const;
   /// It stays through a rename, and a copy has another.
   uint64_t inode() const;
+  /// Runs with the same one exclude each other. It is 0 if the file system has no locks. Unlike `inode`, it
+  /// differs in the file system's snapshots, and it may change when that is mounted again.
+  uint64_t lock_id() const;
   /// With others' rows of its points added. It changes no result.
   Tallies read_tallies();
   /// Writes tallies.json. If the results are an earlier release's, their rows get their labels first.
@@ -56,6 +59,7 @@ class OutDirectory {
 
   Fd directory_;
   std::vector<Fd> locks_;
+  bool is_locked_ = false;
   std::string lock_name_;                    ///< Of the last, which is ours alone.
   std::optional<StoredTallies> unlabelled_;  ///< An earlier release's, until the first write.
 };

@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitTally, finished, size, is_sized, trials, runs, sum, norm, decoded,
                                    seconds, run_seconds, method)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory, lock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwedShots, strong_id, place, errors, first, end)

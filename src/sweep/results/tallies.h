@@ -24,6 +24,7 @@ struct RunIdentity {
   std::string cluster;  ///< Its name, or "" if streams can't outlive the run, as on the sweep's own nodes.
   /// The inode of its output directory, which it locks. 0 for the first release's runs.
   uint64_t directory = 0;
+  uint64_t lock = 0;  ///< `OutDirectory::lock_id`. 0 up to release 0.3.0.
 
   /// Shots are added up only within a point, where the run's number and the stream's place differ.
   NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;

@@ -1,0 +1,12 @@
+# A run that lost power kept its streams
+
+**Found by** a model that wrote none of the code, checking clients' records. After a sweep's machine lost power, the next run left its streams and tallies on the cluster, and said nothing.
+
+**Cause.** A run counted as alive while any node listed its connection, which lasts until the node's kernel gives up.
+
+**Fix.** A run notes which lock it held: its directory's inode and file system. Whoever holds that lock knows that the run is dead. Without that proof the connection still decides, now with a warning.
+The inode alone wouldn't do, since snapshots keep it, and some file systems have no locks. Timing connections out would drop clients that are only paused.
+
+**Cost.** A copy of a whole disk has the same lock. If it is taken in mid-run, and swept on the same cluster while the original goes on, it deletes the original's streams, and that run fails aloud.
+
+**Test.** `KilledRun.ItsLockShowsItDeadThoughANodeStillListsIt`.
