@@ -68,4 +68,8 @@ its owner one `sinter combine`, where the other mistake cost a wrong interval. O
 
 ## What no label can show
 
-A stripped or earlier copy of a sweep's rows that is appended beside its labelled ones counts as others' shots, as it does in sinter. It is the same text as an earlier release's independent row.
+A stripped or earlier copy of a sweep's rows may be appended beside its labelled ones. It is set aside if it has the shots, errors, discards and seconds of one run, or of all up to one
+(`Out.ABareCopyOfACountOfItsOwnIsSetAside`). That covers a copy of the sweep's own rows from between two runs. An independent bare row that agrees in all four is set aside too, with the warning.
+
+A copy from the middle of a run, or one that was combined with others' shots before it was stripped, still counts as others' shots, as it does in sinter. No rule can end that:
+any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. Only refusing every bare row would do, and those are all that earlier releases wrote.

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace seamgrid {
 namespace {
-
-/// Python's `csv` reads no field of over 128 KiB.
-constexpr size_t kMostLabelsInARow = 1000;
 
 /// By run: the number of its first shots that `labels` have, if they have just those, and each once.
 std::optional<std::map<std::string, uint64_t>> starts_in(std::vector<ShotLabel> labels) {
@@ -32,6 +30,26 @@ std::optional<Tally> tally_of(const std::vector<ShotLabel>& labels, const OwnSho
     sum += end == listed.shots ? listed : counted;
   }
   return sum;
+}
+
+/// Whether a row has the very counts of one of our runs, or of all up to one, with their seconds to the
+/// digits that sinter keeps. Independent shots hardly ever do.
+bool repeats_a_count(const Tally& row, const OwnShots& own) {
+  const auto repeats = [&](const Tally& ours) {
+    const double rounding = row.seconds < 1 ? 0.0011 : row.seconds < 10 ? 0.006 : 0.051;
+    return row.shots == ours.shots && row.errors == ours.errors && row.discards == ours.discards &&
+           row.seconds > 0 && std::abs(row.seconds - ours.seconds) <= rounding;
+  };
+  std::multimap<uint32_t, const RunShots*> in_order;
+  for (const auto& [label, shots] : own) in_order.emplace(RunIdentity::number_in(label), &shots);
+  Tally before;
+  for (const auto& [number, shots] : in_order) {
+    for (const Tally& tally : {shots->listed, shots->counted}) {
+      if (repeats(tally) || repeats(Tally(before) += tally)) return true;
+    }
+    before += shots->counted;
+  }
+  return false;
 }
 
 /// Sorts out the rows of one `strong_id`. A row that goes is emptied.
@@ -114,7 +132,8 @@ class PointRows {
   }
 
   /// Shots without a label may be ours: if ours have gone from the file, as after `sinter combine
-  /// --strip_custom_counts`, or if a crash may have cut the row short just before its labels.
+  /// --strip_custom_counts`, if they repeat a count of ours, or if a crash may have cut the row short just
+  /// before its labels.
   void leave_out_stripped(const OwnShots& own) {
     const bool was_listed =
         std::ranges::any_of(own, [](const auto& run) { return run.second.listed.shots > 0; });
@@ -124,7 +143,8 @@ class PointRows {
     });
     for (StatsRow* const row : rows_) {
       const bool may_be_cut = table_.ends_in_mid_row && row == &table_.rows.back() && row->counts.empty();
-      if (row->unlabelled_shots() > 0 && ((was_listed && !is_listed) || may_be_cut))
+      if (row->unlabelled_shots() > 0 &&
+          ((was_listed && !is_listed) || may_be_cut || repeats_a_count(row->tally, own)))
         leave_out(*row, "shots without a label, which may be this directory's own");
     }
   }

@@ -615,6 +615,37 @@ TEST_F(Out, SetsAsideAnyNumberOfFiles) {
   EXPECT_EQ(read("copy-39-of-unread-stats.csv"), "40");
 }
 
+TEST_F(Out, ACombinedRowOfThousandsOfRunsKeepsItsShotsAndLabels) {
+  extend(100);
+  std::string text = read("stats.csv");
+  const auto label = [](uint64_t i) { return fmt::format("{}.1", UINT64_MAX - i); };
+  for (uint64_t i = 0; i < 4000; ++i) text += row_of(label(i), 1000);
+  overwrite(combined(text));
+  ASSERT_GT(read("stats.csv").size(), 150000);
+  EXPECT_EQ(extend(100), 4000200);
+  EXPECT_FALSE(has_file_aside());
+  std::istringstream lines(read("stats.csv"));
+  for (std::string line; std::getline(lines, line);) EXPECT_LT(line.size(), 131072);
+  overwrite(read("stats.csv") + row_of(label(0), 1000) + row_of(label(3999), 1000));
+  EXPECT_EQ(extend(100), 4000300);
+  EXPECT_EQ(listed().errors, 800030);
+}
+
+TEST_F(Out, ABareCopyOfACountOfItsOwnIsSetAside) {
+  OutDirectory out(path);
+  Tallies tallies;
+  std::string copies;
+  for (run.number = 9; run.number <= 11; ++run.number) {
+    tallies.own["a"][run.label()].counted.seconds = 0.5;
+    extend(out, tallies, uint64_t{100} * run.number);
+    copies += combined(read("stats.csv"), /*strips=*/true).substr(header.size());
+  }
+  const std::string independent = StatsRow::of(point, {.shots = 900, .errors = 90, .seconds = 0.51}).line();
+  overwrite(read("stats.csv") + copies + independent);
+  EXPECT_EQ(extend(out, tallies, 0), 3000 + 900);
+  EXPECT_TRUE(has_file_aside());
+}
+
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {
   extend(100);
   write("stats.csv", "shots;errors\n100;10\n");

@@ -31,7 +31,7 @@ std::vector<std::string> fields_of(std::string_view line) {
   std::vector<std::string> fields(1);
   bool quoted = false;
   for (size_t i = 0; i < line.size(); ++i) {
-    if (line[i] == '\0' || line[i] == '\r' || fields.back().size() == kLongestField) return {};
+    if (line[i] == '\0' || line[i] == '\r') return {};
     if (line[i] == '"' && quoted) {
       quoted = line.substr(i).starts_with("\"\"");
       if (quoted) fields.back() += line[++i];
@@ -79,6 +79,10 @@ bool is_utf8(const std::string& text) {
   return dump(Json::error_handler_t::ignore) == dump(Json::error_handler_t::replace);
 }
 
+std::string key_of(const ShotLabel& label) {
+  return fmt::format("run:{}:{}-{}", label.run, label.from, label.to);
+}
+
 std::optional<ShotLabel> label_of(std::string_view key, uint64_t shots) {
   constexpr std::string_view kPrefix = "run:";
   if (!key.starts_with(kPrefix)) return std::nullopt;
@@ -106,7 +110,8 @@ void read_rivalry(std::string_view key, uint64_t count, Tally& tally) {
   tally.add_rivalry(std::string(key.substr(0, colon)), counts);
 }
 
-bool read_counts(StatsRow& row) {
+/// Its labels may name up to `unlabelled` shots.
+bool read_counts(StatsRow& row, uint64_t unlabelled) {
   if (row.counts.empty()) return true;
   const Json counts = python_json(row.counts);
   if (!counts.is_object()) return false;
@@ -115,7 +120,8 @@ bool read_counts(StatsRow& row) {
     if (!value.is_number_unsigned() || key.empty()) continue;
     const uint64_t count = value;
     if (std::optional<ShotLabel> label = label_of(key, count)) {
-      if (count < label->to - label->from || count > row.unlabelled_shots()) return false;
+      if (count < label->to - label->from || count > unlabelled) return false;
+      unlabelled -= count;
       row.labels.push_back(std::move(*label));
     } else if (key.starts_with(kVersus)) {
       read_rivalry(std::string_view(key).substr(kVersus.size()), count, row.tally);
@@ -130,8 +136,11 @@ bool read_counts(StatsRow& row) {
   return true;
 }
 
-/// `fields` are by `Column`.
-std::optional<StatsRow> row_of(std::vector<std::string> fields) {
+bool is_too_long(const std::string& field) { return field.size() >= kLongestField; }
+
+/// `fields` are by `Column`. `above` may be null.
+std::optional<StatsRow> row_of(std::vector<std::string> fields, const StatsRow* above) {
+  if (std::any_of(fields.begin(), fields.begin() + kCounts, is_too_long)) return std::nullopt;
   StatsRow row{.decoder = std::move(fields[kDecoder]),
                .strong_id = std::move(fields[kId]),
                .metadata = std::move(fields[kMetadata]),
@@ -142,11 +151,34 @@ std::optional<StatsRow> row_of(std::vector<std::string> fields) {
       read_number(fields[kShots], tally.shots) && read_number(fields[kErrors], tally.errors) &&
       read_number(fields[kDiscards], tally.discards) && read_number(row.seconds, tally.seconds) &&
       tally.seconds >= 0 && tally.errors <= tally.shots && tally.discards <= tally.shots - tally.errors;
+  const bool goes_on = tally.shots == 0 && above != nullptr && above->strong_id == row.strong_id;
   if (!has_numbers || !is_utf8(row.decoder) || !is_utf8(row.strong_id) ||
-      python_json(row.metadata).is_discarded() || !read_counts(row)) {
+      python_json(row.metadata).is_discarded() ||
+      !read_counts(row, goes_on ? above->unlabelled_shots() : tally.shots)) {
     return std::nullopt;
   }
   return row;
+}
+
+/// Its `custom_counts`, for its first line and for any that carry on its labels.
+std::vector<std::string> counts_by_line(const StatsRow& row) {
+  if (row.labels.size() <= kMostLabelsInARow) return {row.counts};
+  std::vector<Json> lines(1 + (row.labels.size() - 1) / kMostLabelsInARow);
+  const Json counts = python_json(row.counts);
+  size_t labels = 0;
+  for (const auto& [key, count] : counts.items())
+    lines.at(label_of(key, 0) && count.is_number_unsigned() ? labels++ / kMostLabelsInARow : 0)[key] = count;
+  std::vector<std::string> texts(lines.size());
+  std::ranges::transform(lines, texts.begin(),
+                         [](const Json& line) { return line.is_null() ? "" : line.dump(); });
+  return texts;
+}
+
+void add_labels(StatsRow& row, const StatsRow& rest) {
+  Json counts = row.counts.empty() ? Json() : python_json(row.counts);
+  for (const ShotLabel& label : rest.labels) counts[key_of(row.labels.emplace_back(label))] = label.shots;
+  row.counts = counts.dump();
+  row.as_read.clear();
 }
 
 /// Its columns' names, or none if it is no header.
@@ -175,8 +207,7 @@ StatsRow StatsRow::of(const SweepPoint& point, const Tally& tally, std::vector<S
     }
   }
   for (const auto& [key, count] : tally.versus_items) counts[fmt::format("{}{}", kVersus, key)] = count;
-  for (const auto& [run, from, to, shots] : labels)
-    counts[fmt::format("run:{}:{}-{}", run, from, to)] = shots;
+  for (const ShotLabel& label : labels) counts[key_of(label)] = label.shots;
   return {.tally = tally,
           .labels = std::move(labels),
           .decoder = point.decoder,
@@ -207,8 +238,13 @@ void StatsRow::name_as(const StatsRow& other) {
 std::string StatsRow::line() const {
   if (!as_read.empty()) return as_read + '\n';
   if (tally.shots == 0) return "";
-  return fmt::format("{},{},{},{},{},{},{},{}\n", tally.shots, tally.errors, tally.discards, seconds,
-                     csv_field(decoder), csv_field(strong_id), csv_field(metadata), csv_field(counts));
+  std::string text;
+  std::string numbers = fmt::format("{},{},{},{}", tally.shots, tally.errors, tally.discards, seconds);
+  for (const std::string& part : counts_by_line(*this)) {
+    text += fmt::format("{},{},{},{},{}\n", std::exchange(numbers, "0,0,0,0"), csv_field(decoder),
+                        csv_field(strong_id), csv_field(metadata), csv_field(part));
+  }
+  return text;
 }
 
 void StatsTable::leave_out(std::string_view why) {
@@ -247,12 +283,20 @@ StatsTable parse_stats(std::string_view text) {
       const auto name = std::ranges::find(sinters, header[i]);
       if (name != sinters.end()) fields[name - sinters.begin()] = std::move(given[i]);
     }
-    std::optional<StatsRow> row = given.size() <= header.size() ? row_of(std::move(fields)) : std::nullopt;
-    if (!row) {
+    const StatsRow* const above = table.rows.empty() ? nullptr : &table.rows.back();
+    std::optional<StatsRow> row =
+        given.size() <= header.size() ? row_of(std::move(fields), above) : std::nullopt;
+    if (!row || (is_too_long(row->counts) && std::ranges::any_of(counts_by_line(*row), is_too_long))) {
       table.leave_out(fmt::format("has a row that can't be read, in line {}", number));
       continue;
     }
-    if (header == sinters) row->as_read = line;
+    table.is_clean &= !is_too_long(row->counts);
+    if (row->tally.shots == 0 && !row->labels.empty()) {
+      table.is_clean &= row->is_named_as(table.rows.back());
+      add_labels(table.rows.back(), *row);
+      continue;
+    }
+    if (header == sinters && !is_too_long(row->counts)) row->as_read = line;
     table.rows.push_back(std::move(*row));
     table.ends_in_mid_row = !has_newline;
   }

@@ -24,7 +24,10 @@ struct ShotLabel {
   auto operator<=>(const ShotLabel&) const = default;
 };
 
-/// A row that sinter can read.
+/// Python's `csv` reads no field of over 128 KiB.
+constexpr size_t kMostLabelsInARow = 1000;
+
+/// A row that sinter can read. If it has too many labels for that, they go on in lines without shots.
 struct StatsRow {
   Tally tally;
   std::vector<ShotLabel> labels;  ///< Invariant: their shots add up to no more than the tally's.
