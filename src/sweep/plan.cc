@@ -6,8 +6,10 @@
 #include "base/parallel.h"
 #include "decode/kernel.h"
 #include "protocol/messages.h"
+#include "sweep/ranges/range_run.h"
 #include "sweep/results/display.h"
 #include "sweep/stated_rounds.h"
+#include "sweep/uncorrectable.h"
 
 namespace seamgrid {
 namespace {
@@ -51,6 +53,20 @@ void check_model(const StreamEntry& entry, const Model& model, Round shot_length
         "it with `seamgrid count_mistakes`",
         name, model.bytes().size() >> 20, wire::kMaxModelBytes >> 20);
   }
+}
+
+void check_decoder_dem(const StreamEntry& entry, const Device& device) {
+  const auto* const file = std::get_if<StimFile>(&entry.source);
+  if (file == nullptr || file->decoder_dem.empty()) return;
+  const std::vector<uint64_t>& postselected = entry.postselection.detectors;
+  // `choose_paths` refuses those.
+  if (!postselected.empty() && work_of_shot(device.model, device.model.source_length()) > kMostShotWork)
+    return;
+  if (corrects_all_errors(device, postselected)) return;
+  throw Error(
+      "{} has no edges that could correct some errors of {}. Give it errors for every detector that can "
+      "fire, or take the other detectors out of both",
+      file->decoder_dem.string(), file->path.string());
 }
 
 std::optional<std::string> doubt_about_model(const Device& device) {
@@ -124,6 +140,7 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
     check_model(entry, model, length);
+    check_decoder_dem(entry, *device);
     about_models.add(entry, doubt_about_model(*device));
     about_lengths.add(entry, check_stated_rounds(entry, *device));
     about_windows.add(entry, doubt_about_windows(devices[i]->model, model.windowing(), length));

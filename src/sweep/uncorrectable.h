@@ -1,0 +1,12 @@
+#pragma once
+
+#include "noise/device.h"
+
+namespace seamgrid {
+
+/// Whether edges of the device's model can cancel each error that it draws. Errors that
+/// flip a detector of `postselected`, which is sorted, need none. If there are any, a shot must be within
+/// `kMostShotWork`.
+bool corrects_all_errors(const Device& device, std::span<const uint64_t> postselected);
+
+}  // namespace seamgrid
