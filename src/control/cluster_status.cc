@@ -182,6 +182,9 @@ std::string ClusterStatus::problem(NodeId id) const {
     parts.push_back(
         fmt::format("{} of its streams have too few whole copies, and wait for `seamgrid recover`",
                     report.streams_in_doubt.size()));
+    if (!report.awaited_nodes.empty())
+      parts.push_back(fmt::format("first start node {} if you can",
+                                  fmt::join(report.awaited_nodes | std::views::keys, " and ")));
   }
   if (parts.empty() && !report.jobs_problem.empty()) parts.push_back(report.jobs_problem);
   if (has_forgotten_stream_of(id))

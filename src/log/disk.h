@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/file.h"
@@ -20,6 +21,9 @@ struct Location {
 
 /// Puts all of a write's bytes in the disk's own buffer. It may run on any thread.
 using Fill = std::function<void(std::span<uint8_t>)>;
+
+/// A file's, in seconds and nanoseconds.
+using Birth = std::optional<std::pair<int64_t, uint32_t>>;
 
 enum class ReadFrom : uint8_t {
   kAnywhere,
@@ -41,9 +45,9 @@ class Disk {
   virtual Blob read_now(const Location& location) = 0;
   /// Those so far. Their segments are kept, as by `keep_copy`.
   virtual std::vector<Location> bad_blocks() const { return {}; }
-  /// Whether the files are known to be copies of those that the last run wrote. A snapshot of a whole disk
-  /// isn't.
-  virtual bool is_copy() const { return false; }
+  /// Set if the files are known to be copies, to when their originals were marked. A snapshot of a whole disk
+  /// is no copy.
+  virtual Birth copied_from() const { return {}; }
   /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
   virtual void set_aside() = 0;
 
@@ -58,7 +62,7 @@ class Disk {
   /// Deletes all that this run has kept so.
   virtual void drop_copy() {}
   /// Later runs won't take these files for copies, but will any copy of them.
-  virtual void mark_as_original() {}
+  virtual void mark_as_original(const std::function<void(Birth)>& /*on_marked*/) {}
   /// Whether the writes to come will let segments be removed. Only then does a full disk use its reserve.
   virtual void set_freeing(bool /*is_freeing*/) {}
   /// Unfinished reads of it may return anything.

@@ -22,8 +22,8 @@ class SimulatedDisk final : public Disk {
   void write(const Location& location, Fill fill, std::function<void(std::string)> done) override;
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
-  bool is_copy() const override { return was_copied; }
-  void mark_as_original() override { was_copied = false; }
+  Birth copied_from() const override { return was_copied ? Birth({1, 0}) : std::nullopt; }
+  void mark_as_original(const std::function<void(Birth)>& /*on_marked*/) override { was_copied = false; }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
   void drop_copy() override { world_.count("copy of journal dropped"); }

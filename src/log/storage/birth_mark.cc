@@ -9,8 +9,6 @@
 namespace seamgrid::roundlog {
 namespace {
 
-using Birth = std::optional<std::pair<int64_t, uint32_t>>;
-
 Birth birth_of(const Path& path) {
   struct statx status {};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0)
@@ -22,20 +20,23 @@ Birth birth_of(const Path& path) {
 }  // namespace
 
 // It isn't synced, since one that a power loss leaves empty says nothing false.
-void write_birth_mark(const Path& path) {
+Birth write_birth_mark(const Path& path) {
   const Path fresh = path.string() + ".new";
   unlink(fresh.c_str());
   const Fd file = open_file(fresh, O_WRONLY | O_CREAT | O_EXCL, 0600);
-  write_all(file, pack(birth_of(fresh)), fresh);
+  const Birth birth = birth_of(fresh);
+  write_all(file, pack(birth), fresh);
   if (rename(fresh.c_str(), path.c_str()) != 0) throw_errno("can't write " + path.string());
+  return birth;
 }
 
-bool is_copied_birth_mark(const Path& path) {
+Birth original_of_birth_mark(const Path& path) {
   try {
     const auto noted = unpack<Birth>(read_file(path, 64));
-    return noted && birth_of(path) > noted;  // A disk may keep a time less finely than memory did.
+    // A disk may keep a time less finely than memory did.
+    return birth_of(path) > noted ? noted : std::nullopt;
   } catch (const Error&) {
-    return false;
+    return std::nullopt;
   }
 }
 

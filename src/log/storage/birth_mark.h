@@ -2,13 +2,14 @@
 
 // A file that holds its own time of birth, which no program that copies files can set.
 
-#include "base/file.h"
+#include "log/disk.h"
 
 namespace seamgrid::roundlog {
 
 /// Puts a new file in its place, so that writing an earlier one's bytes over it shows too. Throws `Error`.
-void write_birth_mark(const Path& path);
-/// False if it is missing or can't be read, or its file system keeps no such times.
-bool is_copied_birth_mark(const Path& path);
+Birth write_birth_mark(const Path& path);
+/// That of the mark of which this is a copy. Nothing if it is none, or is missing or can't be read, or its
+/// file system keeps no such times.
+Birth original_of_birth_mark(const Path& path);
 
 }  // namespace seamgrid::roundlog

@@ -69,12 +69,12 @@ class FileDisk final : public Disk {
 
   std::vector<Location> bad_blocks() const override { return bad_blocks_; }
 
-  bool is_copy() const override { return is_copied_birth_mark(birth_mark_); }
+  Birth copied_from() const override { return original_of_birth_mark(birth_mark_); }
 
-  void mark_as_original() override {
-    asio::post(remover_, [this] {
+  void mark_as_original(const std::function<void(Birth)>& on_marked) override {
+    asio::post(remover_, [this, on_marked] {
       try {
-        write_birth_mark(birth_mark_);
+        finish(std::bind_front(on_marked, write_birth_mark(birth_mark_)));
       } catch (const Error& error) {
         spdlog::warn("{}", error.what());
       }

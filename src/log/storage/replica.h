@@ -14,7 +14,7 @@ namespace seamgrid::roundlog {
 enum class Misgiving : uint8_t {
   kNone,
   kLastWrite,  ///< It may have been damaged after it was synced.
-  kCopy,       ///< Of any age. See `Disk::is_copy`.
+  kCopy,       ///< Of any age. See `Disk::copied_from`.
 };
 
 // So many of `Votes::committed_under` are kept. A replica that is away may need one from long ago.
