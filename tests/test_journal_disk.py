@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -40,5 +41,11 @@ def test_unread_rounds_are_refused_before_they_fill_the_journals_own_disk(make_c
             with pytest.raises(seamgrid.BacklogFull, match="node's disk"):
                 fill(producer)
             client.delete_stream("unread")
+            Path(f"/proc/{node.pid}/root{cluster.directory}/node0/journal/filler").write_bytes(
+                bytes(64 << 20)
+            )
+            wait_until(lambda: cluster.node(0)["state"] == "failing")
+            assert "disk is full" in cluster.node(0)["problem"]
+            assert cluster.node(0)["free_disk_bytes"] < 512 << 20
         finally:
             node.terminate()

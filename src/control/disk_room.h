@@ -2,8 +2,18 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <filesystem>
+#include <optional>
 
 namespace seamgrid {
+
+/// Of a node's disk, or of its journal's if that is another and fuller. It may block.
+inline std::optional<uint64_t> free_bytes_of_node(const std::filesystem::path& data_dir) {
+  std::error_code ignored;  // A failure gives the greatest number.
+  const uint64_t free =
+      std::min(space(data_dir, ignored).available, space(data_dir / "journal", ignored).available);
+  return free != UINT64_MAX ? std::optional(free) : std::nullopt;
+}
 
 /// Of a disk's free bytes, those that users' data may take. The rest is left for etcd's log and snapshots,
 /// and the journal's spare segments.

@@ -4,6 +4,7 @@
 
 #include "control/certificate_facts.h"
 #include "control/control_service.h"
+#include "control/disk_room.h"
 #include "control/etcd/gateway.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
@@ -141,11 +142,9 @@ NodeStatus LocalControlMachine::status(const ControlBackend& backend) const {
   if (certificate_expiry_ != 0 && std::time(nullptr) >= certificate_expiry_) {
     status.report.trouble = "its certificate has expired; `seamgrid credentials` makes a new one";
   }
-  std::error_code unknown;
-  const std::filesystem::space_info space = std::filesystem::space(control_dir_, unknown);
   status.pid = getpid();
   status.data_dir = directory_.real_data_dir();
-  status.free_disk_bytes = unknown ? 0 : space.available;
+  status.free_disk_bytes = free_bytes_of_node(control_dir_.parent_path()).value_or(0);
   status.certificate_expiry = certificate_expiry_;
   status.disk_bytes_a_day = writes_.bytes_a_day();
   return status;

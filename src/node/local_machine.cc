@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "control/credentials.h"
+#include "control/disk_room.h"
 #include "pool/local_pool.h"
 #include "system/directory.h"
 
@@ -54,11 +55,7 @@ std::unique_ptr<Files> LocalMachine::open_models() {
 }
 
 std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
-  try {  // The journal may be a disk of its own.
-    return std::min(space(options_.data_dir).available, space(options_.data_dir / "journal").available);
-  } catch (const std::filesystem::filesystem_error&) {
-    return std::nullopt;
-  }
+  return free_bytes_of_node(options_.data_dir);
 }
 
 std::unique_ptr<Decoders> LocalMachine::start_pool() {
