@@ -166,11 +166,18 @@ void Writer::recover(Time now) {
   }
   if (idle_end_ == recovered) goal_ = Goal::kSeal;
   commit_to(best->committed.mark.index, now);
-  promises_.clear();
 
   established_ = false;
   followers_.clear();
-  for (const NodeId node : placement().members()) followers_.push_back({.node = node, .sent = commit_});
+  for (const NodeId node : placement().members()) {
+    // A replica isn't sent the tail that it has just shown.
+    const Mark shown = promises_.contains(node)
+                           ? Mark{rank(promises_.at(node)).second, promises_.at(node).end_hash}
+                           : Mark{};
+    const bool is_ours = shown.index > commit_ && shown.index <= base_ && mark_at(shown.index) == shown;
+    followers_.push_back({.node = node, .sent = is_ours ? shown.index : commit_});
+  }
+  promises_.clear();
   pursue_goal();
   feed_all(now);
 }

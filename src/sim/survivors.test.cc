@@ -51,7 +51,7 @@ struct RoundBytes {
 /// itself.
 class LateMachine : public testing::Test {
  protected:
-  static constexpr double kMostWaste = 0.02;  ///< A stream that is taken over sends its tail again.
+  static constexpr double kMostWaste = 0.01;
 
   void SetUp() override {
     cluster_.found();
@@ -67,7 +67,10 @@ class LateMachine : public testing::Test {
   double waste_in(Duration span) {
     for (const NodeId node : cluster_.nodes()) {
       cluster_.wires.host(node).tap_served = [this, node](const Bytes& frame) {
-        bytes_.count(wire::decode<wire::ToNode>(frame), node);
+        try {
+          bytes_.count(wire::decode<wire::ToNode>(frame), node);
+        } catch (const Error&) {  // A node that borrows units speaks another protocol.
+        }
       };
     }
     for (auto& stream : job_.streams()) stream.lags.clear();
@@ -120,6 +123,27 @@ TEST_F(LateMachine, AmongOthersThatAreAllOverloadedGetsEachRoundOnce) {
   faults_.clear();
   limit_links(3'500'000);
   EXPECT_LT(waste_in(3s), kMostWaste);
+}
+
+/// A known issue: journal/bug-a_new_writer_repeats_no_tail.md.
+TEST_F(LateMachine, DISABLED_WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce) {
+  faults_.push_back(slow_link(cluster_, 3, 1'200'000));
+  waste_in(3s);
+  faults_.clear();
+  EXPECT_LT(waste_in(2s), kMostWaste);
+}
+
+TEST_F(LateMachine, ThatStallsForASecondGetsEachRoundOnce) {
+  leave_three();
+  limit_links(3'500'000);
+  faults_.push_back(stutter(cluster_, 3, 1s, 4s));
+  EXPECT_LT(waste_in(8s), kMostWaste);
+}
+
+TEST_F(LateMachine, ThatNoMajorityNeedsGetsEachRoundOnce) {
+  limit_links(4'500'000);
+  faults_.push_back(stutter(cluster_, 3, 150ms, 700ms));
+  EXPECT_LT(waste_in(4s), kMostWaste);
 }
 
 TEST_F(LateMachine, ThatStallsForASecondCopiesNothingThatItsWritersWillSend) {
