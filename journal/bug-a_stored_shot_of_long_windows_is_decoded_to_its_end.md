@@ -11,6 +11,6 @@ ended and the count of results was one. Each leg is a result too, so the count h
 **Fix:** It cuts after every window. The pacer now asserts that it is never given a complete window as one that is still coming,
 which that state also allowed.
 
-**Test:** `LegsTest.LeaveNoWindowOfAStoredShotUncut`.
+**Test:** `LegsOfLongShots.LeaveNoWindowUncut`.
 
 **Cost:** One more call for each window, which mostly finds nothing to cut.

@@ -12,7 +12,7 @@ circuit's own length.
 **Fix:** The last leg counts too. After its refutation each retry runs to the window's end, from one leg further back, until the
 window goes whole. So the scouts' length affects only speed.
 
-**Tests:** `LegsTest.EndThoughNoScoutIsLongEnoughForTheLast`, and `LegsTest.EndWhateverTheCostsAndWhicheverBatonsAreRefuted` for
+**Tests:** `LegsOfLongShots.EndThoughNoScoutIsLongEnoughForTheLast`, and `LegsOfLongShots.EndWhateverTheCostsAndWhicheverBatonsAreRefuted` for
 the whole kind.
 
 **Cost:** Such a retry is one long leg, where it was two. It wasn't timed.

@@ -199,52 +199,72 @@ TEST_F(LegsTest, KeepWindowsThatComeAtOnceFromHoldingEveryUnit) {
   EXPECT_GT(seen_.early_legs, 2);
 }
 
-TEST_F(LegsTest, EndThoughNoScoutIsLongEnoughForTheLast) {
-  TestStream stream = new_stream(Rule::kCorrelated, 0.05);
-  stream.add({.length = kCore, .max_batch = 1000});
-  surprises_.ns_per_byte = 10'000;
-  surprises_.refutes = [](const Leg& leg) { return !leg.has_scout(); };
-  TestReader reader(pool_, stream, {}, stream.segments()[0].rounds);
-  loop_->run_for(1s);
-  reader.let_in(stream.end().round);
-  loop_->run_for(20s);
-  EXPECT_GT(seen_.refuted, 0);
-  EXPECT_TRUE(reader.done());
-}
+/// Shots that are too long for the reference. They repeat a few sampled rounds.
+class LegsOfLongShots : public LegsTest {
+ protected:
+  static constexpr Round kLength =
+      31'000;  ///< It goes in legs before any result has shown what a round costs.
 
-TEST_F(LegsTest, LeaveNoWindowOfAStoredShotUncut) {
-  constexpr uint32_t kLongCore = 31'000;  // It goes in legs before any result has shown what a round costs.
-  TestStream sample = new_stream(Rule::kCorrelated, 0.05);
-  sample.add({.length = 200});
-  const RoundBatch& bulk = sample.batches().end()[-3];
-  Round corrected = 0;
-  const auto decoder = pool_.open(pool_.prepare(sample.model().with_windowing({kLongCore, kBuffer})),
-                                  {.rule = Rule::kCorrelated},
-                                  [&](const CorrectionBatch& batch) { corrected += batch.extent.rounds; });
-  decoder->feed_under({{{}, sample.batches()[0].extent.rounds, kEndless}, sample.batches()[0].defects},
-                      nullptr);
-  for (Round round = sample.batches()[0].extent.rounds; round < 3 * kLongCore + kBuffer;
-       round += bulk.extent.rounds)
-    decoder->feed_under({{{round, 0, round}, bulk.extent.rounds, kEndless}, bulk.defects}, nullptr);
-  loop_->run_for(60s);
+  LegsOfLongShots() { sample_.add({.length = 200}); }
+
+  /// The edges of each window, for a shot that is all there at once.
+  std::vector<std::vector<uint32_t>> decode(const Windowing& windowing, Round length,
+                                            bool background = false) {
+    std::vector<std::vector<uint32_t>> edges;
+    const auto decoder =
+        pool_.open(pool_.prepare(sample_.model().with_windowing(windowing)),
+                   {.rule = Rule::kCorrelated, .background = background}, [&](const CorrectionBatch& batch) {
+                     EXPECT_FALSE(batch.failed);
+                     RoundLists lists;
+                     decode_rounds(batch.edges.view(), 0, batch.extent.rounds, lists);
+                     edges.emplace_back(lists.items.begin(), lists.items.end());
+                   });
+    Round round = 0;
+    const auto feed = [&](const RoundBatch& batch) {
+      decoder->feed_under({{{round, 0, round}, batch.extent.rounds, length}, batch.defects}, nullptr);
+      round += batch.extent.rounds;
+    };
+    const RoundBatch &first = sample_.batches().front(), &bulk = sample_.batches()[2],
+                     &last = sample_.batches().back();
+    length -= (length - first.extent.rounds - last.extent.rounds) % bulk.extent.rounds;
+    for (feed(first); round + last.extent.rounds < length;) feed(bulk);
+    feed(last);
+    loop_->run_for(20s);
+    return edges;
+  }
+
+  /// Its own shots bound the scouts.
+  TestStream sample_{
+      compile_noisy_model(surface_code_dem({.distance = 13, .rounds = 2000, .p_bulk = 0.008, .p_seam = 0.05}),
+                          "surface"),
+      Rule::kCorrelated, 1};
+};
+
+TEST_F(LegsOfLongShots, LeaveNoWindowUncut) {
+  EXPECT_EQ(decode({kLength, kBuffer}, 3 * kLength).size(), 3);
   EXPECT_GT(seen_.early_legs, 0);
-  EXPECT_EQ(corrected, 3 * kLongCore);
 }
 
-TEST_F(LegsTest, EndWhateverTheCostsAndWhicheverBatonsAreRefuted) {
-  TestStream stream = new_stream(Rule::kCorrelated, 0.05);
-  stream.add({.length = 2 * kCore, .max_batch = 100});
-  for (uint64_t seed = 0; seed < 8; seed++) {
-    SCOPED_TRACE(seed);
+TEST_F(LegsOfLongShots, EndThoughNoScoutIsLongEnoughForTheLast) {
+  surprises_.refutes = [](const Leg& leg) { return !leg.has_scout(); };
+  const auto whole = decode({}, kLength, /*background=*/true);
+  ASSERT_EQ(whole.size(), 1);
+  EXPECT_TRUE(decode({}, kLength) == whole);
+  EXPECT_GT(seen_.refuted, 0);
+}
+
+TEST_F(LegsOfLongShots, EndWhateverTheCostsAndWhicheverBatonsAreRefuted) {
+  const auto whole = decode({}, kLength, /*background=*/true);
+  ASSERT_EQ(whole.size(), 1);
+  for (uint64_t seed = 0; seed < 4; seed++) {
     std::mt19937_64 random(seed);
-    surprises_.ns_per_byte = 6400;
     surprises_.refutes = [&](const Leg&) {
       surprises_.ns_per_byte = uint64_t{50} << random() % 8;
       return random() % 4 <= seed % 4;
     };
-    read(stream, seed < 4 ? 1us : 10ms);
+    EXPECT_TRUE(decode({}, kLength) == whole) << seed;
   }
-  EXPECT_GT(seen_.refuted, 8);
+  EXPECT_GE(seen_.refuted, 4);
 }
 
 TEST_F(LegsTest, StartAgainWhenTheModelChangesInMidWindow) {
