@@ -9,6 +9,7 @@ from test_restored_streams import append
 
 def test_a_deletion_after_a_recovery_takes_no_later_rounds_unnamed(cluster: Cluster) -> None:
     append(cluster, "precious", 10)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "precious") and all_serve(cluster))
     cluster.down()
     copies = [shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in (0, 1)]
     for node in (0, 1):
