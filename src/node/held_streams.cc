@@ -59,8 +59,10 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
     stream->record = record;
     return;
   }
-  stream = std::make_shared<HeldStream>(
-      HeldStream{.record = record, .reserved_bytes = record.reserved_bytes, .last_used = loop_.now()});
+  stream = std::make_shared<HeldStream>();
+  stream->record = record;
+  stream->reserved_bytes = record.reserved_bytes;
+  stream->last_used = loop_.now();
   if (record.model_bytes != 0) admission_.set_model_bytes(record.id, record.model_bytes);
   account(*stream, loop_.now());
   if (record.temporary) group_of(record.id).insert(record.id);
