@@ -251,8 +251,11 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   // A copy of a tail answers no writer, so it can wait until it is committed, or abandoned.
   const bool is_in_flight =
       gossip.summary.commit.index <= replica.commit() && now - heard < kWriterSilentAfter;
+  const bool lacks_released_cursor =
+      replica.has_outrun_cursor() && cursor_version_in(gossip) > replica.votes.cursor.version;
   if (!is_fed(replica) && !is_in_flight && !is_too_soon && rejoin_.heeds(replica, gossip.summary) &&
-      is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
+      (is_behind(replica, gossip.summary) || lacks_released_cursor) &&
+      replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
   // A cursor may have 4 KB of state, so it goes only to a replica that lacks it, or that doesn't say. Late
