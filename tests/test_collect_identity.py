@@ -254,7 +254,7 @@ def test_ctrl_c_in_a_call_that_ends_well_is_raised(tmp_path: Path, monkeypatch: 
 
 
 def test_a_compared_decoder_has_its_errors_by_observable() -> None:
-    names = ["plain", "pymatching", "vacuous"]
+    names = ["plain", "correlated", "pymatching", "vacuous"]
     rows = seamgrid.collect([sinter.Task(circuit=TWO_CODES)], decoders=names, max_shots=50_000, seed=1)
-    for row, rate in zip(rows, [exact(0.2)] * 2 + [0.2], strict=True):
+    for row, rate in zip(rows, [exact(0.2)] * 3 + [0.2], strict=True):
         assert all(is_near(row.custom_counts[key], 50_000, rate) for key in ("L0", "L1")), row

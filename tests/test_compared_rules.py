@@ -50,3 +50,6 @@ def test_a_stored_comparison_goes_on_and_says_how_much_is_itemized(tmp_path: Pat
     ]
     discards = row.discards - old.discards
     assert counts == [3000 - row.discards, discards, 2000 - discards]
+    _, rival = sg.collect(sweep.workload, out=sweep.out)
+    assert rival.discards / rival.shots == pytest.approx(row.discards / row.shots, abs=0.02)
+    assert rival.discards >= discards > 0
