@@ -116,6 +116,15 @@ def test_faults_that_mislead_by_guidance_count(guides: int, is_joined: bool, tmp
     assert estimate(tmp_path, {"circuit": str(noise), "decoder_dem": str(model)})["per_shot_high"] > chance
 
 
+QUIET_NEIGHBOURS = {"rare links": [3e-3] * 12 + [1e-5, 1e-7, 1e-9, 1e-11] * 2 + [1e-13], "long": [1e-4] * 201}
+
+
+@pytest.mark.parametrize("name", QUIET_NEIGHBOURS)
+def test_a_patch_that_cant_matter_gets_no_point_refused(name: str, tmp_path: Path) -> None:
+    circuit = circuit_of([chain([1e-3] * 5), chain(QUIET_NEIGHBOURS[name])])
+    assert_near(estimate(tmp_path, {"circuit": circuit}), majority_fails(5, 1e-3))
+
+
 @pytest.mark.parametrize("seed", range(8, 20))
 def test_random_patches_get_their_exact_rate(seed: int, tmp_path: Path) -> None:
     patches, rule = random_patches(seed)

@@ -90,7 +90,8 @@ Ladder Ladder::find(Mixture mixture, Judge& judge, Dice& dice) {
   for (double heat = top.heat, step = Policy::kFirstStep; heat > 1;) {
     const double survived = scouts.cool_to(heat = std::max(1.0, heat * std::exp(-step)));
     ladder.heats.push_back(heat);
-    if (ladder.heats.size() > Policy::kMostSteps) throw Error("its error rate is too low even to split");
+    if (scouts.chance() > 0) ladder.cold_chance = scouts.chance();
+    if (ladder.heats.size() > Policy::kMostSteps) return ladder;
     stir_after(step, Policy::kStirs, scouts);
     for (const Faults& shot : scouts.shots())
       ladder.fewest_faults = std::min(ladder.fewest_faults, shot.size());

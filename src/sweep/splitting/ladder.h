@@ -21,11 +21,12 @@ struct Ladder {
   Population descend(double size, Judge& judge, Dice& dice) const;
 
   Mixture mixture;
-  std::vector<double> heats = {1};  ///< Invariant: they fall, and the last is 1.
-  double hot_chance = 1;            ///< About that of a failure at the first.
-  double cold_chance = 0;           ///< The same at the last. It has no bias, but is mostly too low.
-  size_t fewest_faults = 0;         ///< In any of the scouts, at any heat.
-  double effort = 1;                ///< Runs are larger by this.
+  /// They fall to 1, unless that takes too many steps. Such a ladder must not be descended.
+  std::vector<double> heats = {1};
+  double hot_chance = 1;     ///< About that of a failure at the first.
+  double cold_chance = 0;    ///< The same at the last. It has no bias, but is mostly too low.
+  size_t fewest_faults = 0;  ///< In any of the scouts, at any heat.
+  double effort = 1;         ///< Runs are larger by this.
 };
 
 /// The least at which enough shots fail, if any.

@@ -21,6 +21,7 @@ struct Policy {
   /// A stratum with less than this share of the scouts' failures gets smaller runs, down to the other share.
   static constexpr double kMinorShare = 0.01;
   static constexpr double kLeastEffort = 0.125;
+  static constexpr double kCountedShare = 1e-20;  ///< One with less than this is only counted cold.
 
   /// In a shot. Its graph is unrolled, at about 1.5 KB for each.
   static constexpr uint64_t kMostDetectors = 1'000'000;

@@ -51,11 +51,11 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
   }
   const FaultSizes sizes = fault_sizes(space, judge);
   const ShotGraph graph(space, sizes);
+  std::vector<StrataSearch> searches;  // As in `parts`.
   const auto add_part = [&](size_t place, const Spot& spot, size_t known) {
-    const RareClasses classes(space, sizes, spot.process);
-    Part part{spot, find_strata(classes, spot.watched, chance, judge, dice), known};
-    chance += scouted_chance(part.strata);
-    parts.insert(parts.begin() + static_cast<ptrdiff_t>(place), std::move(part));
+    parts.insert(parts.begin() + static_cast<ptrdiff_t>(place), {spot, {}, known});
+    searches.emplace(searches.begin() + static_cast<ptrdiff_t>(place),
+                     RareClasses(space, sizes, spot.process), spot.watched);
   };
   const auto add_spot = [&](size_t place, const Spot& spot, size_t known) {
     const bool is_all = spot.process.mechanisms() == all.mechanisms() &&
@@ -67,15 +67,15 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
     add_spot(0, {failing_pairs(space, sizes, judge)}, known);
     known = 2;
   }
-  // The large ones are scouted first, since their failures tell which strata of the others can't matter.
   const size_t after_pairs = parts.size();
-  for (std::vector<Spot> spots = weak_spots(graph, judge, dice); !spots.empty(); spots.pop_back())
-    add_spot(after_pairs, spots.back(), known);
+  for (const Spot& spot : weak_spots(graph, judge, dice)) add_spot(parts.size(), spot, known);
   add_part(parts.size(), {all}, known);
+  scout(searches, judge, dice);
   if (const size_t most = heat ? most_scarce_faults(*heat, chance) : 0; most > known) {
     const size_t later = parts.size() - after_pairs;
     for (const FaultProcess& spot : overtrusted_spots(graph, judge, most, Policy::kLeftOut * chance))
       add_spot(parts.size() - later, {spot}, known);
+    scout(searches, judge, dice);
   }
   bool can_fail = false;
   for (Part& part : parts) {
@@ -83,6 +83,9 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
       can_fail |= stratum.ladder.hot_chance > 0;
       const double own = scouted_chance({&stratum, 1});
       const double share = own > 0 ? own / chance : 1;
+      if (share < Policy::kCountedShare)
+        stratum.ladder = {.mixture = stratum.ladder.mixture, .hot_chance = 0};
+      if (stratum.ladder.heats.back() != 1) throw Error("its error rate is too low even to split");
       stratum.ladder.effort = std::clamp(std::sqrt(share / Policy::kMinorShare), Policy::kLeastEffort, 1.0);
       stratum.ladder.allow_for_fewer_faults(share, part.known);
     }
@@ -94,6 +97,15 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
     throw Error(
         "it has errors with chances below about 1e-15, too small to be drawn as precisely as its rate needs: "
         "leave them out, or raise them and scale their part of the result");
+  }
+}
+
+void Splitter::Plan::scout(std::span<StrataSearch> searches, Judge& judge, Dice& dice) {
+  while (true) {
+    const auto search = std::ranges::max_element(searches, {}, &StrataSearch::left_out);
+    if (search->left_out() <= Policy::kLeftOut * chance) return;
+    chance +=
+        scouted_chance({&parts[search - searches.begin()].strata.emplace_back(search->next(judge, dice)), 1});
   }
 }
 

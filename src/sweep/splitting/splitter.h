@@ -31,6 +31,8 @@ class Splitter {
   /// It doesn't depend on the source's key, so runs of any seeds are alike.
   struct Plan {
     Plan(const ShotSource& source, const KernelModel& tables, const std::function<bool()>& gives_up);
+    /// Adds the likeliest strata of any part, until none leaves out over `Policy::kLeftOut` of all failures.
+    void scout(std::span<splitting::StrataSearch> searches, splitting::Judge& judge, splitting::Dice& dice);
     /// The chance of the failing shots that this stratum of this part counts.
     double chance_of(size_t part, const splitting::Stratum& stratum, uint32_t size, splitting::Judge& judge,
                      splitting::Dice& dice) const;

@@ -43,34 +43,33 @@ double Stratum::weight_of(const Faults& shot) const {
   return result;
 }
 
-std::vector<Stratum> find_strata(const RareClasses& classes, Watched watched, double others, Judge& judge,
-                                 Dice& dice) {
-  std::vector<Stratum> strata;
-  // By a bound on the chance of at least these counts. Every shot outside `strata` has at least those of one.
-  std::multimap<double, Counts, std::greater<>> next = {{1, Counts(classes.rare.size())}};
-  for (double left_out = 1; left_out > Policy::kLeftOut * (others + scouted_chance(strata));) {
-    if (strata.size() == Policy::kMostStrata) {
-      throw Error(
-          "its noise has {} classes of rare faults, by size and chance, and over {} combinations of them "
-          "could "
-          "matter, which is too many to split: give the rare errors fewer distinct chances, or count this "
-          "point",
-          classes.rare.size(), Policy::kMostStrata);
-    }
-    const auto [at_least, counts] = *next.begin();
-    next.erase(next.begin());
-    strata.push_back(stratum_of(classes, watched, counts, at_least, judge, dice));
-    // Raising no count before the last that isn't 0 reaches each combination once.
-    for (size_t i = counts.size(); i-- > 0;) {
-      Counts more = counts;
-      if (++more[i] <= Policy::kMostPinned)
-        next.emplace(at_least * classes.rare[i].process->mean() / more[i], more);
-      if (counts[i] != 0) break;
-    }
-    left_out = 0;
-    for (const auto& each : next) left_out += each.first;
+StrataSearch::StrataSearch(RareClasses classes, Watched watched)
+    : classes_(std::move(classes)), watched_(watched), open_{{1, Counts(classes_.rare.size())}} {}
+
+double StrataSearch::left_out() const {
+  double chance = 0;
+  for (const auto& each : open_) chance += each.first;
+  return chance;
+}
+
+Stratum StrataSearch::next(Judge& judge, Dice& dice) {
+  if (given_++ == Policy::kMostStrata) {
+    throw Error(
+        "its noise has {} classes of rare faults, by size and chance, and over {} combinations of them could "
+        "matter, which is too many to split: give the rare errors fewer distinct chances, or count this "
+        "point",
+        classes_.rare.size(), Policy::kMostStrata);
   }
-  return strata;
+  const auto [at_least, counts] = *open_.begin();
+  open_.erase(open_.begin());
+  // Raising no count before the last that isn't 0 reaches each combination once.
+  for (size_t i = counts.size(); i-- > 0;) {
+    Counts more = counts;
+    if (++more[i] <= Policy::kMostPinned)
+      open_.emplace(at_least * classes_.rare[i].process->mean() / more[i], more);
+    if (counts[i] != 0) break;
+  }
+  return stratum_of(classes_, watched_, counts, at_least, judge, dice);
 }
 
 double scouted_chance(std::span<const Stratum> strata) {
