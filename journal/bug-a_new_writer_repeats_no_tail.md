@@ -9,9 +9,13 @@ both the slow machine and its successor sent, mostly from a queue that drained a
 
 **Fix:** A replica whose promise ends on the recovered log is sent only what follows.
 
+Two of the tests then still depended on chance: with other timing, 1.7% and 4.6% of the rounds were relayed. A ping waits behind the backlog that a stall leaves, so a relay
+wins the race. A client now relays to no node that has lagged ever since a stall, for up to 3 s.
+
 **Tests:** `LateMachine.*`, as they first were. Their tap now passes over the frames of borrowed units, which it took for malformed messages.
 
-**Cost:** None.
+**Cost:** A link that is silent and then stays slow gets its relay 3 s later.
 
 **Left open:** `WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce` still fails, and is disabled. Since jobs wait longer for a holder, nothing is repeated while the link is slow,
-but 7.3% is by two seconds after it recovers. That wasn't traced. The guess is a fenced writer's queue, which nothing drops.
+but its six streams are still taken over at last. The slow machine and its successors then both send some rounds, 6 to 7% of all.
+`ThatStallsForASecondGetsEachRoundOnce` passes on seeds 0, 1, 3 and 4, but seed 2 still relays 4%. That wasn't traced.

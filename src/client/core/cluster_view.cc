@@ -54,7 +54,10 @@ bool ClusterView::review(Time now) {
     const bool prompt = !suspect && !detector_.is_absent(id, now) && !(node.load && node.load->stalled);
     changed_ |= std::exchange(node.prompt, prompt) != prompt;
     if (!prompt) node.trusted_from = std::max(node.trusted_from, now + kProbation.first);
-    const bool lags = suspect && may_relay && detector_.is_lively(id, now);
+    // A relay would win any race against a backlog, and only add to the load that made it.
+    if (!may_relay || !detector_.is_lively(id, now)) node.drains_until = now + kLongestDrain;
+    if (!suspect) node.drains_until = now;
+    const bool lags = suspect && now >= node.drains_until;
     node.has_trial_won = lags && (node.has_trial_won || (node.trial && now >= node.trial->wins_at));
     if (node.has_trial_won) node.relayed_until = now + kRelayFor;
     node.is_relayed = now < node.relayed_until;

@@ -23,6 +23,8 @@ constexpr Duration kRelayFor = milliseconds(300);
 /// way must take twice as long as a trial through another node, and this much more. See
 /// journal/late-replicas.md.
 constexpr Duration kRelayMustGain = milliseconds(10);
+/// The longest that a backlog excuses a lag.
+constexpr Duration kLongestDrain = milliseconds(3000);
 
 /// A whole segment may stay undelivered for this long, and twice the stream's usual wait.
 constexpr Duration kLeastTimeout = milliseconds(50);
@@ -132,6 +134,7 @@ class ClusterView {
     bool slow = false;  ///< It lags, or `is_relayed`.
     bool is_relayed = false;
     Time relayed_until;
+    Time drains_until;           ///< Until then its lag is put down to the backlog that a stall has left.
     std::optional<Trial> trial;  ///< Until a ping is answered.
     bool has_trial_won = false;  ///< The last to be decided since it began to lag.
     Time trusted_from;
