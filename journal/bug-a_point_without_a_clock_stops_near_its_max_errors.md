@@ -6,7 +6,9 @@
 
 **Cause:** While it heard a lead, a generator ignored its share of the missing errors, and the lead's counts are seconds old.
 
-**Fix:** Such a stream always keeps to that share.
+**Fix:** Such a stream always keeps to that share, and sends ahead only the rounds that should make a quarter of it.
+
+**What failed:** At first it stopped only once a tick found the share used up. On a fast machine that gave 4,779 errors for 2,000.
 
 **Test:** `test_streams_without_a_clock_stop_near_their_max_errors`.
 

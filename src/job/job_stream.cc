@@ -358,8 +358,20 @@ Round JobStream::hold_from(Time now) const {
   const double errors = leeway_->errors;
   const bool hears_lead = leeway_->hears_lead;
   const std::optional<RoundClock> clock = plan_.clock(clock_.start);
-  if (!clock) return errors > 0 ? UINT64_MAX : 0;
   const Deliveries seen = checker_->deliveries();
+  // Errors are known only as corrections come, so it sends what should make a quarter of those it may.
+  const double rounds_per_error =
+      static_cast<double>(seen.position.round) / static_cast<double>(seen.tally.errors + 1);
+  const auto by_errors = static_cast<Round>(std::clamp(errors / 4 * rounds_per_error, 0.0, 1e15));
+  if (!clock) {
+    // A fast machine could otherwise pass the limit between two ticks.
+    constexpr Round kLeastAhead = 1024;
+    const Round read = seen.position.round;
+    const Round unread =
+        plan_.consumer_stalls(own_time(now) - clock_.start) ? plan_.unread_in_a_stall(read) : 0;
+    return errors > 0 ? read + std::max({by_errors, unread, kLeastAhead, read / 16, 2 * plan_.shot_length})
+                      : 0;
+  }
   const Round unstalled =
       clock->due_by(clock->due(seen.position.round + plan_.shot_length) + JobPolicy::kAheadOfCorrections);
   // While its consumer stalls it goes on at its clock's pace, but sends a backlog no faster.
@@ -368,10 +380,7 @@ Round JobStream::hold_from(Time now) const {
   const Round near = unstalled + (runs_ahead ? plan_.unread_in_a_stall(seen.position.round) : 0);
   // One that keeps up passes the limit only by the age of the lead's counts.
   if (errors <= 0) return hears_lead && near >= clock->due_by(now) ? near : 0;
-  // Errors are known only as corrections come, so it sends what should make a quarter of those it may.
-  const double rounds_per_error =
-      static_cast<double>(seen.position.round) / static_cast<double>(seen.tally.errors + 1);
-  return std::max(near, unstalled + static_cast<Round>(std::min(errors / 4 * rounds_per_error, 1e15)));
+  return std::max(near, unstalled + by_errors);
 }
 
 void JobStream::set_pace(Time now) {
