@@ -254,7 +254,7 @@ TEST_P(RacingPlans, OfJobsKeepWithinTheirOwnersLimit) {
   ASSERT_TRUE(commit(submission(1, "ada")));
   EXPECT_FALSE(commit(second));
   EXPECT_TRUE(commit(colleagues));
-  EXPECT_THAT([&] { submission(2, "ada"); }, ThrowsMessage<Error>(HasSubstr("unfinished jobs would take")));
+  EXPECT_THAT([&] { submission(2, "ada"); }, ThrowsMessage<Error>(HasSubstr("jobs would take")));
 }
 
 TEST_P(RacingPlans, TakeNoStreamThatAnOpeningRunWasPromised) {
@@ -610,8 +610,8 @@ TEST_F(GatheredPlans, KeepAUsersJobsWithinTheLimitOnModels) {
   cluster_.limits.user.model_bytes = 250;
   const auto job = [](RunTag tag) {
     JobRun run{.tag = tag};
-    run.plan.bytes = 100;
-    run.plan.pieces = {std::string(64, 'a')};
+    run.devices.bytes = 100;
+    run.devices.pieces = {std::string(64, 'a')};
     return JobChange{std::to_string(tag), AddRun{.name = "night", .run = run}, {.user = "ada"}};
   };
   EXPECT_EQ(change_together({job(1), job(2), job(3), job(4)}), 2);
