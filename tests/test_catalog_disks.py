@@ -9,12 +9,13 @@ import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TextIO
 
 import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, kill, paused, seamgrid, wait_until
+from harness import PROGRAM, Cluster, bring_in, children, kill, paused, seamgrid, wait_until
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
@@ -311,10 +312,9 @@ def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
     return {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
 
 
-@pytest.mark.parametrize("said", ["wal: no space left on device", ""], ids=["logged", "no-room-to-log"])
-def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_path: Path, said: str) -> None:
+def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_path: Path) -> None:
     full = open_path / "full"
-    script = f'[ "$1" != --version ] && [ -e {full} ] && echo "{said}" && exit 1'
+    script = f'[ "$1" != --version ] && [ -e {full} ] && echo "wal: no space left on device" && exit 1'
     write(cluster, "stream", 1)
     cluster.kill(2)
     full.touch()
@@ -324,7 +324,7 @@ def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_p
         [PROGRAM, "up", "--dir", cluster.directory], env=etcd_that(open_path, script)
     ) as up:
         try:
-            wait_until(lambda: log.read_text()[seen:].count(f"etcd ended: {said}") >= 3)
+            wait_until(lambda: log.read_text()[seen:].count("etcd ended: wal: no space") >= 3)
         finally:
             up.kill()
     assert "removed member" not in log.read_text()[seen:]
@@ -386,6 +386,50 @@ def test_up_says_why_etcd_cannot_start(tmp_path: Path, open_path: Path) -> None:
         cluster.destroy()
 
 
+def first_node_on_a_small_disk(cluster: Cluster, log: TextIO | None = None) -> subprocess.Popen[bytes]:
+    script = """
+        mv node0 copy && mkdir node0 && mount -t tmpfs -o size=1g none node0 && cp -a copy/. node0 || exit
+        exec "$0" node --cluster cluster.toml --id 0 --dir node0 --units 1
+    """
+    return subprocess.Popen(
+        ["unshare", "--mount", "sh", "-c", script, PROGRAM], cwd=cluster.directory, stdout=log, stderr=log
+    )
+
+
+def fill_disk(cluster: Cluster, first_node: subprocess.Popen[bytes]) -> Path:
+    filler = Path(f"/proc/{first_node.pid}/root{disk(cluster, 0)}/filler")
+    subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1M"], capture_output=True, check=False)
+    return filler
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+def test_a_node_keeps_its_etcds_data_though_etcd_has_no_room_for_its_log(
+    cluster: Cluster, open_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.kill(0)
+    mute = open_path / "mute"
+    monkeypatch.setenv(
+        "PATH", etcd_that(open_path, f'[ "$1" != --version ] && [ -e {mute} ] && exit 1')["PATH"]
+    )
+    log = open_path / "log"
+    with log.open("w") as output, first_node_on_a_small_disk(cluster, output) as full:
+        try:
+            wait_until(lambda: all_serve(cluster))
+            filler = fill_disk(cluster, full)
+            mute.touch()
+            for child in children(full.pid):
+                if Path(f"/proc/{child}/comm").read_text() == "etcd\n":
+                    kill(child)
+            wait_until(lambda: log.read_text().count("etcd ended") >= 3)
+            assert "removed member" not in log.read_text()
+            cluster.kill(1)
+            mute.unlink()
+            filler.unlink()
+            write(cluster, "later", 2)
+        finally:
+            full.terminate()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
 def test_recover_works_beside_the_full_disk_that_has_the_catalog(cluster: Cluster) -> None:
     cluster.kill(1)  # So that node 0 must save the rounds.
@@ -394,16 +438,11 @@ def test_recover_works_beside_the_full_disk_that_has_the_catalog(cluster: Cluste
     cluster.down()
     for node in (1, 2):
         put_back(cluster, node, None)
-    script = """
-        mv node0 copy && mkdir node0 && mount -t tmpfs -o size=1g none node0 && cp -a copy/. node0 || exit
-        exec "$0" node --cluster cluster.toml --id 0 --dir node0 --units 1
-    """
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, PROGRAM], cwd=cluster.directory) as full:
+    with first_node_on_a_small_disk(cluster) as full:
         try:
             start(cluster, 1, 2)
             wait_until(lambda: "seamgrid recover" in cluster.node(0)["problem"])
-            filler = f"/proc/{full.pid}/root{disk(cluster, 0)}/filler"
-            subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1M"], capture_output=True, check=False)
+            fill_disk(cluster, full)
             assert "The cluster serves" in cluster.run("recover", "--yes", "--timeout_s", 120).stdout
             check(cluster, "stream", 1)
         finally:

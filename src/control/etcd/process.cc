@@ -38,6 +38,12 @@ EtcdVersion version_of(const Path& program) {
   return 100 * std::stoul(found[1]) + std::stoul(found[2]);
 }
 
+/// The log may then lack the cause of etcd's end.
+bool lacks_room_for(const Path& log) {
+  std::error_code unknown;
+  return std::filesystem::space(log.parent_path(), unknown).available < kRoomForLog;
+}
+
 /// etcd's log is JSON, but Go's runtime writes plain text: the cause, and then many lines of stack.
 std::string cause_in(const Path& log) {
   std::string cause;
@@ -169,6 +175,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
   // etcd would also obey ETCD_* and proxy variables. By default Go lets the heap double between collections.
   const std::vector<std::string> environment = {"GOMAXPROCS=1", "GOGC=25"};
   has_refused_since_start_ = false;
+  started_without_room_ = lacks_room_for(log_);
   pid_ = spawn({.program = program_.path,
                 .arguments = arguments,
                 .environment = environment,
@@ -212,10 +219,7 @@ void EtcdProcess::set_aside() { rename_data(Path(data_).replace_extension("aside
 
 bool EtcdProcess::running() {
   if (pid_ != 0 && reap(WNOHANG)) {
-    // Its log is on the same disk, and so may lack the cause.
-    std::error_code unknown;
-    const bool is_full = std::filesystem::space(data_.parent_path(), unknown).available < kRoomForLog;
-    failure_ = is_full ? "no space left on device" : cause_in(log_);
+    failure_ = started_without_room_ || lacks_room_for(log_) ? "no space left on device" : cause_in(log_);
     spdlog::warn("etcd ended: {}", failure_);
   }
   return pid_ != 0;

@@ -64,6 +64,7 @@ class EtcdProcess final : public EtcdServer {
   std::atomic<bool> data_is_behind_ = false;
   std::atomic<pid_t> pid_ = 0;  ///< 0 unless there is a child to reap.
   std::atomic<bool> has_refused_since_start_ = false;
+  bool started_without_room_ = false;
   std::atomic<double> ended_cpu_seconds_ = 0;
 };
 

@@ -79,9 +79,8 @@ class EtcdSupervisor {
       "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
 
   /// Such a failure says nothing against etcd's data, which may be needed for a quorum once there is room.
-  /// Past a quota, etcd can't even log its reason.
   bool is_lack_of_room(const std::string& failure) {
-    return failure == EtcdServer::kNoReason || failure.find("no space left on device") != std::string::npos ||
+    return failure.find("no space left on device") != std::string::npos ||
            failure.find("disk quota exceeded") != std::string::npos;
   }
 
