@@ -52,7 +52,8 @@ void Core::resume(const Past& past) {
   // `recover` may have left a cursor without its state. A shot under way can then give no answers.
   const bool has_state = !past.cursor.state.empty();
   saved_ = has_state ? unpack_record<SavedState>(past.cursor.state) : SavedState{.failed = true};
-  saved_.failed |= saved_.format != interpreter_->format() && interpreter_->outdates_earlier_states();
+  const bool is_partial = saved_.format != interpreter_->format();
+  saved_.failed |= is_partial && interpreter_->outdates_earlier_states();
   const uint64_t fingerprint = interpreter_->fingerprint();
   const auto is_others = [&](uint64_t saved) { return saved != 0 && saved != fingerprint; };
   constexpr const char* kOthers =
@@ -67,6 +68,7 @@ void Core::resume(const Past& past) {
   if (read_until_.round_in_shot == 0) saved_.failed = false;
   if ((has_state && read_until_.round_in_shot != 0) || !saved_.interpreter.empty())
     interpreter_->restore(saved_.interpreter);
+  if (is_partial && read_until_.round != 0) interpreter_->doubt_past();
   const std::optional<Extent> last_batch = line_->last();
   const Position end = last_batch ? last_batch->end() : Position{};
   std::deque<Reading> readings;
@@ -74,7 +76,10 @@ void Core::resume(const Past& past) {
   for (const Blob& bytes : past.notes) {
     Note note = unpack_record<Note>(bytes.view());
     if (note.first > last.end) break;
-    if (note.end > read_until_.round && is_others(note.fingerprint)) throw Error(kOthers);
+    if (note.end > read_until_.round) {
+      if (is_others(note.fingerprint)) throw Error(kOthers);
+      converter_->add_unnoted(note);
+    }
     for (Reading& reading : note.readings) {
       interpreter_->check(reading);
       if (reading.round >= read_until_.round) readings.push_back(std::move(reading));

@@ -26,6 +26,8 @@ class Interpreter {
   virtual uint64_t fingerprint() const { return 0; }
   /// Throws `Error` if the state is malformed.
   virtual void restore(ByteView state) = 0;
+  /// Called after that, if updates were read whose outcomes the cursor doesn't keep.
+  virtual void doubt_past() {}
 };
 
 /// measurements -> converter -> outbox -> line -> interpreter -> updates

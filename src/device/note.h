@@ -12,6 +12,12 @@ constexpr uint32_t kFormat = 0xDE71CE01;
 /// Starts a program's cursor, which c689fd7a would misread.
 constexpr uint32_t kProgramCursorFormat = 0xDE71CE02;
 
+/// The observables of a program's blocks that get no reading if a seal follows a batch.
+struct Unnoted {
+  std::vector<uint32_t> observables;
+  bool is_sure = true;  ///< Otherwise there may have been no such blocks.
+};
+
 /// What the measurements say that no detection event does.
 struct Reading {
   Round round = 0;  ///< Over the stream. It counts once this round is corrected.
@@ -21,6 +27,7 @@ struct Reading {
   /// bits.
   std::optional<uint32_t> block;
   std::optional<uint32_t> slot;  ///< That round's, unless it follows the last round's.
+  Unnoted unnoted;               ///< Never saved, since the rest of its `Note` tells it.
   SG_FIELDS(round, parities, final, block, slot)
 };
 

@@ -15,6 +15,11 @@ constexpr Duration kLongestGathering = std::chrono::milliseconds(10);
 
 }  // namespace
 
+void Converter::add_unnoted(Note& note) const {
+  if (Unnoted found = unnoted(note); !found.observables.empty())
+    note.readings.push_back({.round = note.end - 1, .unnoted = std::move(found)});
+}
+
 Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, uint64_t fingerprint,
                std::deque<Reading> readings)
     : line_(line),
@@ -87,7 +92,10 @@ void Outbox::cut() {
     note_.first = open_.first.round;
     note_.end = next_.round;
     note_.converter = is_mid_shot ? converter_.state() : Bytes();
-    if (open_.rounds != 0) append_note(pack(note_), code);
+    if (open_.rounds != 0) {
+      append_note(pack(note_), code);
+      converter_.add_unnoted(note_);
+    }
     acknowledged();
     ends_.push_back({next_, {next_.shot, is_mid_shot ? converter_.converted() : 0}});
     last_sent_ = Clock::now();

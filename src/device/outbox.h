@@ -25,6 +25,10 @@ class Converter {
   virtual Bytes state() const = 0;
   /// That round ended `last`. Throws `Error` if the state is malformed, or of another circuit.
   virtual void restore(ByteView state, const Extent& last) = 0;
+  /// Of the batch with this note. Throws `Error` if that is malformed.
+  virtual Unnoted unnoted(const Note& /*note*/) const { return {}; }
+  /// Adds that to the note, as a reading of its last round.
+  void add_unnoted(Note& note) const;
   /// On opening, it is shown each reading that no update has covered.
   virtual void recall(const Reading& /*reading*/) {}
   /// Gives the rounds that it can of those that it holds, since the shot will get no more.

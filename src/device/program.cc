@@ -90,7 +90,13 @@ std::optional<bool> ProgramRun::outcome(uint32_t observable) const {
       [&](const ProgramInterpreter& interpreter, Round read_until, bool has_failed) -> std::optional<bool> {
         if (noted_until != ProgramConverter::kDropped) {
           if (read_until < noted_until) return std::nullopt;
-          if (!interpreter.has_met(observable)) throw no_block();
+          if (!interpreter.has_met(observable)) {
+            if (!interpreter.may_have_met(observable)) throw no_block();
+            throw Error(
+                "no record tells which block last included observable {}: "
+                "an earlier release read or sealed those rounds, or the cursor was lost",
+                observable);
+          }
           const std::optional<bool> value = interpreter.outcome(observable);
           if (value || (!has_failed && interpreter.is_under_way(observable))) return value;
         }

@@ -79,7 +79,37 @@ void ProgramConverter::set_noted_until(BlockId block, Round round) {
   for (const uint32_t observable : program_->frames.own_observables(block)) noted_until_[observable] = round;
 }
 
+Unnoted ProgramConverter::unnoted(const Note& note) const {
+  Unnoted found;
+  const auto add = [&](size_t block) {
+    std::ranges::copy(program_->frames.own_observables(block), std::back_inserter(found.observables));
+  };
+  const auto require = [](bool condition) {
+    if (!condition) throw Error("a note is malformed, or of a program with other blocks");
+  };
+  if (!note.converter.empty()) {
+    const State state = unpack<State>(note.converter);
+    require(state.parities.size() <= state.path.size());
+    for (const size_t block : std::span(state.path).last(state.parities.size())) {
+      require(block < order_.next.size());
+      add(block);
+    }
+  } else if (note.fingerprint == 0) {
+    // A seal of c689fd7a noted no block that starts after its last round. It may have dropped one round.
+    uint32_t last = 0;
+    for (const Reading& reading : note.readings) last = reading.block.value_or(last);
+    require(last < order_.next.size());
+    if (order_.ends_shot(last)) return found;
+    found.is_sure = false;
+    for (size_t block = 0; block < order_.next.size(); block++) {
+      if (order_.rounds[block] <= 1 && !order_.ends_shot(block)) add(block);
+    }
+  }
+  return found;
+}
+
 void ProgramConverter::recall(const Reading& reading) {
+  for (const uint32_t observable : reading.unnoted.observables) noted_until_[observable] = reading.round + 1;
   if (reading.block) set_noted_until(*reading.block, reading.round + 1);
 }
 

@@ -27,6 +27,7 @@ class ProgramConverter final : public Converter {
   uint64_t converted() const override { return shot_.taken; }
   Bytes state() const override;
   void restore(ByteView state, const Extent& last) override;
+  Unnoted unnoted(const Note& note) const override;
   void recall(const Reading& reading) override;
   void give_held_rounds(Outbox& outbox) override;
   void forget_from(Round end) override;

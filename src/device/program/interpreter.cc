@@ -18,8 +18,12 @@ ProgramInterpreter::ProgramInterpreter(std::shared_ptr<const CompiledProgram> pr
 
 bool ProgramInterpreter::has_met(uint32_t observable) const { return has(shot_.latest.included, observable); }
 
+bool ProgramInterpreter::may_have_met(uint32_t observable) const {
+  return has(shot_.latest.final, observable);
+}
+
 std::optional<bool> ProgramInterpreter::outcome(uint32_t observable) const {
-  if (!has(shot_.latest.final, observable)) return std::nullopt;
+  if (!has_met(observable) || !has(shot_.latest.final, observable)) return std::nullopt;
   return has(shot_.latest.values, observable);
 }
 
@@ -54,13 +58,34 @@ uint64_t ProgramInterpreter::fingerprint() const {
   return checksum(all, program_->fingerprint);
 }
 
+void ProgramInterpreter::doubt_past() {
+  for (size_t block = 0; block < order_.next.size(); block++) {
+    for (const uint32_t observable : program_->frames.own_observables(block)) {
+      if (!has_met(observable)) shot_.lose_latest(observable, /*is_sure=*/false);
+    }
+  }
+  if (!outdates_earlier_states()) return;
+  for (Use& use : shot_.uses) use.given = {};
+  shot_.note_latest(program_->frames);
+}
+
 void ProgramInterpreter::start_shot() {
   shot_ = {.observables = none_, .prediction = none_, .latest = std::move(shot_.latest)};
 }
 
 void ProgramInterpreter::follow(std::span<const Reading> readings, Update& update) {
-  if (update.failed && shot_.uses.empty() && update.extent.first.round_in_shot != 0)
-    return pass_over(readings, update);
+  if (update.failed && shot_.uses.empty() && update.extent.first.round_in_shot != 0) {
+    pass_over(readings, update);
+  } else {
+    interpret(readings, update);
+  }
+  if (!update.extent.sealed || readings.empty() || readings.back().round + 1 != update.extent.end().round)
+    return;
+  const Unnoted& unnoted = readings.back().unnoted;
+  for (const uint32_t observable : unnoted.observables) shot_.lose_latest(observable, unnoted.is_sure);
+}
+
+void ProgramInterpreter::interpret(std::span<const Reading> readings, Update& update) {
   update.first_detector = shot_.detectors;
   for (uint32_t r = 0; r < update.extent.rounds; r++, shot_.slot++) {
     for (; !readings.empty() && readings[0].round == update.extent.first.round + r;

@@ -12,6 +12,8 @@ class ProgramInterpreter final : public Interpreter {
 
   /// Whether any block of the updates so far includes the observable,
   bool has_met(uint32_t observable) const;
+  /// if not, whether one may, of which no record was kept,
+  bool may_have_met(uint32_t observable) const;
   /// the outcome of the latest that does, if it is final,
   std::optional<bool> outcome(uint32_t observable) const;
   /// and whether that block is among those whose shot may yet make it so.
@@ -28,9 +30,11 @@ class ProgramInterpreter final : public Interpreter {
   }
   uint64_t fingerprint() const override;
   void restore(ByteView state) override { shot_ = unpack_progress(state, *program_); }
+  void doubt_past() override;
 
  private:
   Round end_of(const Use& use) const { return use.first_round + order_.rounds[use.block]; }
+  void interpret(std::span<const Reading> readings, Update& update);
   /// For a shot whose earlier blocks were lost with the cursor. Nothing tells its detectors' numbers.
   void pass_over(std::span<const Reading> readings, Update& update);
   void take(const Reading& reading);

@@ -52,6 +52,11 @@ void Progress::note_latest(const Frames& frames) {
   }
 }
 
+void Progress::lose_latest(uint32_t observable, bool is_sure) {
+  set(latest.included, observable, is_sure);
+  set(latest.final, observable, !is_sure);
+}
+
 Bytes pack_progress(const Progress& progress, const CompiledProgram& program) {
   Packed packed{{},
                 progress.forgotten_uses,

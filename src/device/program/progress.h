@@ -19,8 +19,8 @@ struct Use {
 
 /// By observable, of the latest use that includes it, in any shot.
 struct LatestOutcomes {
-  Words included;  ///< There is such a use.
-  Words final;
+  Words included;  ///< Such a use is known.
+  Words final;     ///< Without `included`: there may be one, of which no record was kept.
   Words values;
   SG_FIELDS(included, final, values)
 };
@@ -36,6 +36,8 @@ struct Progress {
 
   /// Brings `latest` up to date with the uses.
   void note_latest(const Frames& frames);
+  /// The observable's latest use gets no outcome. Unless `is_sure`, nothing tells which use that is.
+  void lose_latest(uint32_t observable, bool is_sure);
 };
 
 Bytes pack_progress(const Progress& progress, const CompiledProgram& program);
