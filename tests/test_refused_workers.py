@@ -115,3 +115,37 @@ def test_a_devices_reader_confirms_while_its_writer_waits_for_room(run: Run) -> 
         print(in_a_worker(work), saved())
     """)
     assert said == "0 600000\n"
+
+
+@pytest.mark.parametrize("kind", ["the largest batch", "an endless shot", "a long last block"])
+def test_a_call_that_fits_a_batch_is_saved_whole_or_moves_nothing(run: Run, kind: str) -> None:
+    said = run(f"""
+        long = lambda rounds: stim.Circuit.generated(
+            "repetition_code:memory", distance=49, rounds=rounds,
+            before_round_data_depolarization=0.01, before_measure_flip_probability=0.01)
+        bits = shots.ravel()
+
+        def work():
+            if {kind!r} == "the largest batch":
+                end = cluster.open_producer("own", circuit, when_full="raise")
+                calls = [lambda: end.append_shots(shots[:65_536])]
+            elif {kind!r} == "an endless shot":
+                end = cluster.open_device("own", long(30), when_full="raise", rounds_per_shot=sg.ENDLESS)
+                calls = [lambda: end.end_shot(bits[: 48 * 6300 + 49])]
+            else:
+                one = stim.Circuit("X_ERROR(0.01) 0 1 2 \\n MZZ(0.01) 0 1 1 2 \\n SHIFT_COORDS(0, 1) \\n"
+                                   "DETECTOR(0, 0) rec[-2] rec[-4] \\n DETECTOR(1, 0) rec[-1] rec[-3]")
+                blocks = dict(start=stim.Circuit("MZZ 0 1 1 2") + one, end=one * 4100)
+                program = sg.Program(blocks, after=dict(start=["end"]))
+                end = cluster.open_program("own", program, when_full="raise")
+                calls = [lambda: end.append("start", bits[:4]), lambda: end.append("end", bits[:8200])]
+            with pytest.raises(sg.BacklogFull):
+                for call in calls * 1000:
+                    before = end.position
+                    call()
+            assert end.position == before and before.shot > 0
+            end.flush(10)
+
+        print(in_a_worker(work))
+    """)
+    assert said == "0\n"

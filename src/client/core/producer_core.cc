@@ -150,11 +150,15 @@ void ProducerCore::join_first_batches() {
   for (; end != queued_.end() && queued_.front().code != Code::kUnchecked && end->code == Code::kExact;
        ++end) {
     const Extent& next = end->batch.extent;
-    if (joined.sealed || next.sealed || next.shot_length != joined.shot_length ||
-        joined.rounds + next.rounds > most_rounds || bytes + end->batch.defects.size() > most_bytes) {
+    // An endless shot may declare its length early, so a call that ends one is still one batch.
+    const bool suits =
+        next.shot_length == joined.shot_length || (refuses_ahead_ && joined.shot_length == kEndless);
+    if (joined.sealed || next.sealed || !suits || joined.rounds + next.rounds > most_rounds ||
+        bytes + end->batch.defects.size() > most_bytes) {
       break;
     }
     joined.rounds += next.rounds;
+    joined.shot_length = next.shot_length;
     joined.resumable = next.resumable;
     bytes += end->batch.defects.size();
   }
