@@ -127,3 +127,14 @@ def test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster(
                 running.enter_context(run_node(cluster, node))
             assert wiped.wait(120) == 1
         check(cluster, "stream", 1)
+
+
+def test_recover_succeeds_once_it_has_freed_a_moved_directorys_stream(cluster: Cluster) -> None:
+    cluster.kill(2)
+    write(cluster, "stream", 1)
+    cluster.kill(0)
+    put_back(cluster, 0, shutil.copytree(disk(cluster, 0), cluster.directory / "moved"))
+    start(cluster, 0)
+    wait_until(lambda: "too few whole copies" in cluster.node(0)["problem"])
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+    check(cluster, "stream", 1)

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRequestTimeout = 15s;
 constexpr Duration kStatusTimeout = 5s;
+/// Some streams go on without an absent replica once they are told to.
+constexpr Duration kTimeToObey = 15s;
 constexpr Duration kPollPeriod = 250ms;
 
 template <class Predicate>
@@ -493,6 +495,8 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
   ClusterStatus now;
+  std::set<StreamId> last_doubts;
+  Time last_change = Clock::now();
   wait_for("the nodes to serve", now, [&] {
     now = status();
     const auto all_present = [&](const auto& predicate) {
@@ -506,6 +510,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       return false;
     }
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
+    if (std::exchange(last_doubts, doubts) != doubts) last_change = Clock::now();
     const bool has_given_up = note_given_up(now, report);
     if (doubts.empty() && !has_given_up) {
       for (auto& [id, node] : now.nodes) {  // No waiting brings absent replicas back.
@@ -523,7 +528,8 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     const auto awaits_absent = [&](StreamId id) {
       return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);
     };
-    if (!doubts.empty() && std::ranges::all_of(doubts, awaits_absent)) {
+    if (!doubts.empty() && std::ranges::all_of(doubts, awaits_absent) &&
+        Clock::now() - last_change > std::min<Duration>(kTimeToObey, cluster_.timeout / 2)) {
       throw Error(
           "the catalog serves, but {} streams wait for node {}; start it, with an empty directory if its "
           "disk is "
