@@ -88,6 +88,16 @@ def test_a_program_follows_likely_errors_without_detectors() -> None:
     assert own <= 1.2 * (4000 - theirs) + 5
 
 
+def test_a_rare_else_is_no_likely_error() -> None:
+    end = CHECKS.format(0) + "M 0 \n OBSERVABLE_INCLUDE(0) rec[-1]"
+    blocks = repetition_blocks(end, "E(0.99) \n ELSE_CORRELATED_ERROR(1) X0 X1 X2 X3 X4")
+    run = seamgrid.Program(blocks, after=AFTER).open()
+    for name in PATH:
+        run.append(name, np.zeros(blocks[name].num_measurements, bool))
+    run.close()
+    assert [update.observables.any() for update in run if update.completes_shot] == [False]
+
+
 @pytest.mark.parametrize("basis", ["X", "Z"])
 def test_a_program_may_prepare_either_basis(basis: str) -> None:
     both = {each: lattice_surgery.blocks(3, 0.003, 0.03, start=each, end=each) for each in "XZ"}

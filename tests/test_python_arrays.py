@@ -96,8 +96,24 @@ def test_a_length_that_could_count_passes_or_rounds_is_refused(cluster_file: Pat
     with pytest.raises(sg.Error, match="holds 2 passes"):
         sg.Device(circuit, rounds_per_shot=30)
     with pytest.raises(sg.Error, match="holds 2 passes"):
+        sg.Device(circuit, dem=sg.Model.from_stim_circuit(circuit), rounds_per_shot=30)
+    with pytest.raises(sg.Error, match="holds 2 passes"):
         client.open_producer(uuid.uuid4().hex, circuit, rounds_per_shot=100)
     longer = unreset_repetition_code(100)
     device = sg.Device(circuit, rounds_per_shot=sg.Model.from_stim_circuit(longer).rounds)
     device.append_measurements(longer.compile_sampler(seed=1).sample(3))
     assert device.position == (3, 0)
+
+
+def test_an_endless_stream_of_a_matrix_resumes_though_none_may_begin(cluster_file: Path) -> None:
+    checks = np.eye(5, 6, dtype=int) + np.eye(5, 6, 1, dtype=int)
+    model = sg.Decoder.from_check_matrix(checks, repetitions=200).model
+    client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
+    with pytest.raises(sg.Error, match="one length"):
+        client.open_producer(name, model, rounds_per_shot=sg.ENDLESS)
+    for each in sg.Model(model._compiled), model:  # The first is as earlier releases had it.
+        with client.open_producer(name, each, rounds_per_shot=sg.ENDLESS) as producer:
+            resumed = producer.position.round
+            producer.append(np.zeros((300, 5), bool))
+            producer.flush()
+    assert resumed > 0

@@ -71,6 +71,7 @@ DEVICES = {
     "a chosen core": (lambda: noisy_memory(3, 0.01, 0.02, 300), {"core": 8, **SOFT}),
     "results of two pieces": (lambda: twin_codes(3, 300), SOFT),
     "feedback": (lambda: Code(5, 200, ("feedback",) * 4, 0, coin=False).circuit(), SOFT),
+    "no observables": (lambda: noisy_memory(3, 0.001, 0.02, 100)[:-1], SOFT),
     "distance 2": (lambda: noisy_memory(2, 0.01, 0.02, 100), SOFT),
 }
 

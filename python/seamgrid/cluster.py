@@ -88,10 +88,13 @@ class Cluster(SavedOnLeaving):
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
         if isinstance(model, PaddedModel) and length != model.rounds:
-            raise Error(
-                "a graph that ends in boundary nodes has shots of one length. For others, make it with "
-                "`use_virtual_boundary_node=True` or `add_boundary_edge`"
-            )
+            # An earlier release may have stored such a stream, whose producer sends those nodes itself.
+            if not self._handle.has_stream(_core.StreamName(user, name)):
+                raise Error(
+                    "a graph that ends in boundary nodes has shots of one length. For others, make it with "
+                    "`use_virtual_boundary_node=True` or `add_boundary_edge`"
+                )
+            model = Model(model._compiled)
         save_at_exit()
         opened = _core.Producer(
             self._handle,

@@ -78,8 +78,7 @@ class Device(DeviceStream):
         if soft_readout and isinstance(dem, Model):
             raise _core.Error("soft readout needs probabilities, which a Model lacks: give the error model")
         model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
-        if not isinstance(dem, Model):
-            check_counts_passes(rounds_per_shot, circuit, model)
+        check_counts_passes(rounds_per_shot, circuit, model)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         if soft_readout and buffer:

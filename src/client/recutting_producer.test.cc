@@ -43,7 +43,7 @@ TEST(RecuttingProducer, ResumesAStreamThatWasStoredInOtherRounds) {
   const LiveCluster cluster;
   Client client(cluster.file());
   const Model model = two_times();
-  const Model stored = *model.former();
+  const Model stored = *model.former()->former();  // The one between differs only in its windows.
   const auto length = static_cast<uint32_t>(model.source_length());
   ASSERT_NE(stored.source_length(), length);
   const StreamName name{.name = "old"};

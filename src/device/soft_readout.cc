@@ -45,12 +45,23 @@ void copy_checked(std::span<const Number> given, float* out) {
   }
 }
 
+/// With the models that earlier releases stored, so that their devices open.
+Model steered_with_formers(const Model& model) {
+  std::vector<Model> all;
+  for (const Model* each = &model; each != nullptr; each = each->former()) {
+    Model steered = each->steered(Steering::kWeights);
+    if (all.empty() || all.back().bytes() != steered.bytes()) all.push_back(std::move(steered));
+  }
+  for (size_t i = all.size() - 1; i-- > 0;) all[i] = all[i].with_former(all[i + 1]);
+  return all.front();
+}
+
 }  // namespace
 
 Model SoftReadout::steer(const Model& model, Rule rule, bool keeps_windows) const {
   if (!has_rule(kSteeredVersion, rule))
     throw Error(R"(the rule "{}" takes no soft readout; use "accurate")", rule_name(rule));
-  const Model steered = model.steered(Steering::kWeights);
+  const Model steered = steered_with_formers(model);
   const ShiftEffects effects{shifts_offers_, !keeps_windows && model.windowing().core != 0};
   return effects.on_offers || effects.on_windows ? revised(steered, effects) : steered;
 }
@@ -157,6 +168,7 @@ class SoftReadout::Planner {
     const Misreading& result = results_[measurement];
     if (result.detectors.empty()) return {};
     std::vector<SlabEdge> edges = finder.find(result);
+    const bool is_soft = result.chance != 0 || edges.size() == 1;
     if (result.chance > 0.5) {
       note_flaw(measurement, "it is likelier wrong than right. Invert it");
     } else if (result.is_ambiguous) {
@@ -168,11 +180,10 @@ class SoftReadout::Planner {
           measurement,
           "the error model has no edges with just its detectors and observables. It needs the circuit's "
           "readout errors, at 1e-9 or more, and a distance of 3 or more");
-    } else if (result.chance != 0 &&
-               std::ranges::any_of(edges, [&](SlabEdge edge) { return has_rival(edge); })) {
+    } else if (is_soft && std::ranges::any_of(edges, [&](SlabEdge edge) { return has_rival(edge); })) {
       note_flaw(measurement,
                 "other errors flip its detectors but other observables. It needs a distance of 3 or more");
-    } else if (result.chance != 0 || edges.size() == 1) {
+    } else if (is_soft) {
       return edges;
     }
     return {};

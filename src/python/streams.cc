@@ -45,6 +45,7 @@ void bind_streams(nb::module_& module) {
       .def(
           "delete_stream", [](Client& self, const StreamName& name) { self.delete_stream(name); },
           WithoutGil())
+      .def("has_stream", &Client::has_stream, WithoutGil())
       .def(
           "save", [](Client& self, bool already_raising) { save_streams(self.handles(), already_raising); },
           nb::arg("already_raising"));

@@ -27,6 +27,19 @@ struct AlikeCauses {
   double sum = 0;
 };
 
+/// Of a block's correlated errors. An ELSE happens only if none before it in its chain does.
+std::map<const Instruction*, double> product_chances(const ParsedBlock& block) {
+  const circuit::Gate* const otherwise = circuit::find_gate("ELSE_CORRELATED_ERROR");
+  std::map<const Instruction*, double> chances;
+  double left = 1;
+  for (const Instruction* const each : block.unrolled.instructions()) {
+    if (each->gate->sort != Sort::kProductNoise) continue;
+    if (each->gate != otherwise) left = 1;
+    left -= chances[each] = left * each->arguments[0];
+  }
+  return chances;
+}
+
 /// Tries every Pauli at each place where one shot has noise, since Stim splits errors into such pieces.
 class CauseFinder {
  public:
@@ -73,6 +86,7 @@ class CauseFinder {
     uint32_t detector = detectors_;
     for (use_ = shot_.path.size(); use_-- != 0;) {
       const BlockId block = shot_.path[use_];
+      product_chances_ = product_chances(*cover_.blocks[block]);
       frames_.trace(*cover_.blocks[block], block, detectors_, tracer_, [&](const Instruction& instruction) {
         if (instruction.gate->sort == Sort::kDetector) tracer_.include(--detector, instruction);
         if (!instruction.arguments.empty()) try_errors(instruction);
@@ -194,7 +208,7 @@ class CauseFinder {
           tracer_.add_flipped(target.index, target.pauli & part, *flipped);
         offer(flipped_, 0);
       }
-      offer(whole, error.arguments[0] / (part == circuit::kY ? 1 : 2), part == circuit::kY);
+      offer(whole, product_chances_.at(&error) / (part == circuit::kY ? 1 : 2), part == circuit::kY);
     }
   }
 
@@ -235,6 +249,7 @@ class CauseFinder {
   std::map<Parities, std::map<uint32_t, Cause>> watched_;  ///< By some detectors of the shot, and by use.
   std::vector<BlockBits> constants_ = std::vector<BlockBits>(shot_.path.size());
   uint32_t use_ = 0;
+  std::map<const Instruction*, double> product_chances_;  ///< In that use's block.
   Parities flipped_;
 };
 

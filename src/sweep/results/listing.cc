@@ -45,7 +45,9 @@ bool repeats_a_count(const Tally& row, const OwnShots& own) {
   Tally before;
   for (const auto& [number, shots] : in_order) {
     for (const Tally& tally : {shots->listed, shots->counted}) {
-      if (repeats(tally) || repeats(Tally(before) += tally)) return true;
+      Tally sum = before;
+      sum += tally;
+      if (repeats(tally) || repeats(sum)) return true;
     }
     before += shots->counted;
   }
