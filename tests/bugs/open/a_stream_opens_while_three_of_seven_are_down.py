@@ -15,7 +15,11 @@ with seamgrid.Cluster(lab.file) as cluster, cluster.open_producer("old", MODEL) 
     lab.kill(*({*range(7)} - {second, third, *rest} if CONTROL else (first, second, third)))
     producer.append_shots(rows(1, 0, 10))
     producer.flush(30)  # A stream that is open goes on.
-lab.write("new", 2, 10)
+try:
+    lab.write("new", 2, 10)
+except seamgrid.Error as error:
+    assert "no quorum" not in str(error), error
+    raise
 job = lab.submit(
     'name = "j"\n[[streams]]\ndistance = 3\np_bulk = 0.001\nrounds_per_shot = 3\nmax_shots = 100'
 )
