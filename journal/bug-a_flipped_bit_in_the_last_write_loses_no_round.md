@@ -9,10 +9,10 @@ stream went on from shot 10 of 210.
 
 **Fix:** A frame now carries 32 column sums. A sector that was never written changes most of them, whatever a reused segment held there, and a flipped bit
 changes one. If at most eight differ, the frame may have been synced. The streams that its trailer names then wait as
-[a copy's do](bug-an_old_copy_and_an_absent_peer_lose_no_round.md): for enough voters, for answers from all, or for `recover`. They aren't marked lost.
+[a copy's do](bug-an_old_copy_and_an_absent_peer_lose_no_round.md): for enough voters, for whole disks from all, or for `recover`. They aren't marked lost.
 
 **What failed:** Waiting after every bad last frame that has its trailer. Real tears look so too, and 11 of 600 seeds of `Simulation.KeepsEveryPromise`
-then didn't resume from a power loss with a minority gone for good. The 96 default seeds passed.
+then didn't resume from a power loss with a minority gone for good. The 96 default seeds passed. At first any answer from all ended the wait, and a tester lost the rounds by starting the other holder empty.
 
 **Tests:** `Misgivings.ABadBatchInTheLastWriteWaitsForItsOtherHolder` and `JournalFormat.TellsFlippedBitsFromSectorsThatWereLeftOut`.
 

@@ -12,7 +12,8 @@ nothing else can holds for snapshots, but copied files aren't the same as the or
 saves that misgiving, and keeps it through restarts until it votes. It votes once enough other replicas do, or all have answered, or
 `recover` runs. It is never marked lost, so moving every directory to a new disk needs no operator.
 
-A majority of copies resumes as before. The manual describes that restore, and no promise covers what it loses.
+A majority of copies resumes as before. The manual describes that restore, and no promise covers what it loses. A replica counts towards that majority
+only until a quorum votes. At first it did for its whole run, and a tester used that to pass a later copy.
 
 **Not chosen:** Inode numbers, since ext4 gives a removed file's to the next. The segments' own birth times, since `rsync` leaves unchanged files alone.
 

@@ -226,7 +226,7 @@ bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
 
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
   const size_t replicas = replica.votes.placement.replicas.size();
-  if (replica.votes.misgiving == Misgiving::kLastWrite) return found.answered < replicas;
+  if (replica.votes.misgiving == Misgiving::kLastWrite) return found.whole < replicas;
   // Whoever puts back a majority means the stream to go on from there.
   return replica.votes.misgiving == Misgiving::kCopy && found.whole < replicas &&
          2 * found.copies <= replicas;

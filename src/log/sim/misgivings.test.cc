@@ -27,6 +27,22 @@ class Misgivings : public Scenario {
     nodes[2].start();
   }
 
+  /// The same, but a bit of those rounds flips on node 0.
+  void damage_last_write() {
+    nodes[2].crash();
+    ASSERT_FALSE(producer->offer(7));
+    ASSERT_TRUE(producer->reaches(State::kOpen));
+    producer.reset();
+    for (Node& node : nodes) node.crash();
+    // The journal ends with the batch's frame, as if no later write had been synced.
+    const Location batch = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(7).location;
+    Bytes& segment = nodes[0].platter.at(batch.segment);
+    segment.resize((batch.offset / kDiskBlock + 1) * kDiskBlock);
+    segment[batch.offset] ^= 4;
+    world.run_for(100ms);
+    for (const NodeId node : {0, 2}) nodes[node].start();
+  }
+
   void expect_to_wait_for_node_1() {
     EXPECT_EQ(reopen(), std::nullopt);
     restart(0);
@@ -76,20 +92,42 @@ TEST_F(Misgivings, AMajorityOfCopiesResumes) {
   EXPECT_EQ(reopen(), 7);
 }
 
-TEST_F(Misgivings, ABadBatchInTheLastWriteWaitsForItsOtherHolder) {
-  nodes[2].crash();
-  ASSERT_FALSE(producer->offer(7));
-  ASSERT_TRUE(producer->reaches(State::kOpen));
-  producer.reset();
+TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
   for (Node& node : nodes) node.crash();
-  // The journal ends with the batch's frame, as if no later write had been synced.
-  const Location batch = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(7).location;
-  Bytes& segment = nodes[0].platter.at(batch.segment);
-  segment.resize((batch.offset / kDiskBlock + 1) * kDiskBlock);
-  segment[batch.offset] ^= 4;
+  for (const NodeId node : {1, 2}) put_back(node, nodes[node].platter);
+  ASSERT_EQ(reopen(), 7);
+  nodes[0].start();
+  ASSERT_TRUE(levels(5s));
+  world.run_for(3s);
+
+  world.cuts = {{0, 2}, {1, 2}, {kFirstClient, 2}};
+  world.run_for(1s);
+  const Platter copy = nodes[0].platter;
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  for (const NodeId node : {0, 1}) nodes[node].crash();
   world.run_for(100ms);
-  for (const NodeId node : {0, 2}) nodes[node].start();
+  world.cuts.clear();
+  put_back(0, copy);
+  EXPECT_EQ(reopen(), std::nullopt);
+  nodes[1].start();
+  EXPECT_EQ(reopen(), 14);
+}
+
+TEST_F(Misgivings, ABadBatchInTheLastWriteWaitsForItsOtherHolder) {
+  damage_last_write();
   expect_to_wait_for_node_1();
+}
+
+TEST_F(Misgivings, ABadBatchBesideAnEmptyDiskWaitsForAnOperator) {
+  damage_last_write();
+  restart_with(1, {});
+  EXPECT_EQ(reopen(), std::nullopt);
+  EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
+  for (Node& node : nodes) node.reads = false, node.reread();
+  cluster.checkers[stream] = {};
+  accept_losses();
+  EXPECT_EQ(reopen(), 7);
 }
 
 }  // namespace
