@@ -18,6 +18,9 @@ program's replicas acknowledged the batch without the model.
 
 Rounds that an earlier release saved have no such note. Their side streams still exist, so upgraded replicas fetch and keep those models too.
 
+**What that broke:** A tester had lost a model under the earlier release, and then wiped a node, which waited for it for ever. A model that no side stream has, and
+that every replica says it lacks, is now not waited for. Its readers get the error as before.
+
 **Not chosen:** Giving a side stream its program's replicas needs a way to move both together, and fails the restore. The model as an entry of
 the log would be trimmed before the batches that need it, and can be far larger than a batch.
 

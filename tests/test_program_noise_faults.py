@@ -2,10 +2,12 @@
 
 import shutil
 
+import pytest
+
 import seamgrid
 from harness import Cluster, wait_until
 from program import lattice_surgery
-from test_catalog_disks import MakeCluster, all_serve, disk
+from test_catalog_disks import MakeCluster, all_serve, disk, start
 from test_program import LoudMerges, run_shot
 
 
@@ -40,3 +42,23 @@ def test_rounds_keep_their_noise_without_its_side_stream(cluster: Cluster) -> No
     cluster.up()
     run = seamgrid.Cluster(cluster.file).open_program("run", shot.stale)
     assert shot.by_merge(run_shot(run, shot.uses[run.position.block :])) == shot.new[:12] + shot.old[12:]
+
+
+def test_noise_that_every_node_has_lost_keeps_none_from_serving(cluster: Cluster) -> None:
+    shot = LoudMerges()
+    with seamgrid.Cluster(cluster.file) as client:
+        with client.open_program("run", shot.stale) as run:
+            own = set.union(*(models(cluster, node) for node in range(3)))
+            run.set_noise(shot.renewed)
+            shot.append(run, 2)
+        del run
+        client.delete_stream("run#noise-0")
+    cluster.down()
+    for node in (0, 1):
+        for name in models(cluster, node) - own:
+            (disk(cluster, node) / "models" / name).unlink()
+    shutil.rmtree(disk(cluster, 2))
+    start(cluster, 0, 1, 2)
+    wait_until(lambda: all_serve(cluster), 60)
+    with pytest.raises(seamgrid.Error, match="which kept it, was deleted"):
+        seamgrid.Cluster(cluster.file).open_program("run", shot.stale).read(60)

@@ -1,11 +1,15 @@
 #include "node/program_models.h"
 
+#include "protocol/placement.h"
 #include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace {
 
 constexpr Duration kRetryAfter = std::chrono::milliseconds(300);
+/// For a model that no side stream has, and that every replica has said it lacks. It passes for saved, since
+/// no waiting would help, and its readers are told.
+constexpr uint64_t kBytesOfLost = 1;
 /// A start finds more models than memory may hold.
 constexpr size_t kMostFetches = 2;
 
@@ -40,7 +44,9 @@ void ProgramModels::review(StreamId stream) {
     return !program.named.contains(entry.first) && !program.sides.contains(entry.first);
   });
   for (const std::string& id : program.named) program.kept.try_emplace(id);
-  for (const auto& [id, side] : program.sides) program.kept.try_emplace(id);
+  for (const auto& [id, side] : program.sides) {
+    if (Kept& kept = program.kept[id]; kept.bytes == kBytesOfLost) kept = {};
+  }
   account(stream);
   if (program.kept.empty()) programs_.erase(stream);
 }
@@ -55,7 +61,7 @@ void ProgramModels::on_view(StreamId stream, const roundlog::StreamView& view) {
 void ProgramModels::on_lost(const std::set<std::string>& ids) {
   for (auto& [stream, program] : programs_) {
     for (auto& [id, kept] : program.kept) {
-      if (ids.contains(id)) kept.bytes = 0;
+      if (ids.contains(id) && kept.bytes != kBytesOfLost) kept.bytes = 0;
     }
   }
 }
@@ -81,11 +87,25 @@ void ProgramModels::fetch(StreamId stream, const std::string& id) {
   const auto side = program.sides.find(id);
   const ReadyModels::Source source = peers_.source_of_named_model(
       streams_.find(stream)->record, id, side != program.sides.end() ? &side->second : nullptr);
-  models_.get(id, source, [this, stream, id](const ReadyModels::Result& result) {
+  const std::vector<NodeId> replicas = placement_of(streams_.find(stream)->record).members();
+  const bool asks_all = std::ranges::none_of(replicas, std::bind_front(&Peers::is_down, &peers_));
+  const auto is_lost = std::make_shared<bool>(false);
+  const auto search = [source, is_lost,
+                       may_be_lost = asks_all && side == program.sides.end()](const auto& give) {
+    source([=](const std::optional<Blob>& bytes) {
+      const bool all_lack_it = bytes && bytes->size() == 0;
+      *is_lost = all_lack_it && may_be_lost;
+      give(all_lack_it ? std::nullopt : bytes);
+    });
+  };
+  models_.get(id, search, [this, stream, id, is_lost](const ReadyModels::Result& result) {
     fetches_--;
     if (programs_.contains(stream) && programs_.at(stream).kept.contains(id)) {
-      programs_.at(stream).kept.at(id) = {result.model ? result.model->model.bytes().size() : 0,
-                                          loop_.now() + kRetryAfter};
+      const bool stays_lost = *is_lost && !programs_.at(stream).sides.contains(id);
+      const uint64_t bytes = result.model ? result.model->model.bytes().size()
+                             : stays_lost ? kBytesOfLost
+                                          : 0;
+      programs_.at(stream).kept.at(id) = {bytes, loop_.now() + kRetryAfter};
       account(stream);
     }
     fetch_missing();
