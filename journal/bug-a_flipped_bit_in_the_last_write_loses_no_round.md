@@ -14,8 +14,11 @@ changes one. If at most eight differ, the frame may have been synced. The stream
 **What failed:** Waiting after every bad last frame that has its trailer. Real tears look so too, and 11 of 600 seeds of `Simulation.KeepsEveryPromise`
 then didn't resume from a power loss with a minority gone for good. The 96 default seeds passed. At first any answer from all ended the wait, and a tester lost the rounds by starting the other holder empty.
 
+A tester then tore a batch of quiet rounds, whose sector of nearly all zeros changed few sums, and the stream waited. So in a frame with a blank sector only
+bits that were gained count as damage.
+
 **Tests:** `Misgivings.ABadBatchInTheLastWriteWaitsForItsOtherHolder` and `JournalFormat.TellsFlippedBitsFromSectorsThatWereLeftOut`.
 
-**Cost:** 72 bytes for each frame, and one more pass over it on the disk's thread. A tear that changes only a few bytes, as among rounds with hardly any defects, waits too.
+**Cost:** 72 bytes for each frame, and one more pass over it on the disk's thread. A tear can still wait, if a reused segment held nearly the same bytes there.
 
-**Left open:** Wider damage to the last write, or its loss, is just what a tear leaves.
+**Left open:** Wider damage to the last write, or its loss, is just what a tear leaves. So is a bit that is cleared among quiet rounds.

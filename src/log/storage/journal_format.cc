@@ -72,6 +72,14 @@ ColumnSums column_sums(ByteView bytes) {
   return sums;
 }
 
+bool has_blank_sector(ByteView bytes) {
+  constexpr std::array<uint8_t, 512> kBlank{};
+  for (; bytes.size() >= kBlank.size(); bytes = bytes.subspan(kBlank.size())) {
+    if (std::ranges::equal(bytes.first(kBlank.size()), kBlank)) return true;
+  }
+  return false;
+}
+
 /// For a frame that fails its checksum, and runs at least to its trailer.
 bool is_nearly_right(const FrameHeader& header, ByteView frame) {
   const ByteView rest = frame.subspan(header.size);
@@ -79,9 +87,14 @@ bool is_nearly_right(const FrameHeader& header, ByteView frame) {
   const auto written = read_plain<FrameSums>(rest);
   if (written.checksum != checksum(rest.first(sizeof(ColumnSums)), header.checksum)) return false;
   const ColumnSums found = column_sums(frame.first(header.size));
+  // Quiet rounds are nearly all zeros, so a blank sector explains any few bits but those that were gained.
+  const bool may_lack_sector = has_blank_sector(frame.first(header.size));
   size_t damaged = 0;
-  for (size_t column = 0; column < found.size(); ++column)
-    damaged += found[column] != written.columns[column] ? 1 : 0;
+  for (size_t column = 0; column < found.size(); ++column) {
+    const auto gain = static_cast<uint16_t>(found[column] - written.columns[column]);
+    if (may_lack_sector && std::popcount(gain) > 1) return false;
+    damaged += gain != 0 ? 1 : 0;
+  }
   return damaged <= kMostDamagedColumns;
 }
 

@@ -33,5 +33,20 @@ TEST(JournalFormat, TellsFlippedBitsFromSectorsThatWereLeftOut) {
   }
 }
 
+TEST(JournalFormat, TellsThemApartAmongQuietRoundsToo) {
+  Bytes payload(8000);
+  payload[4000] = 1;
+  FrameBuffer buffer;
+  const size_t start = buffer.add(EntryRecord{.payload_size = 8000}, Blob(std::move(payload)));
+  buffer.finish(7, 1, 1);
+  Bytes torn(buffer.size());
+  buffer.lay_out(torn);
+  Bytes flipped = torn;
+  torn[start + 4000] = 0;  // All that its sector had.
+  flipped[start + 2000] ^= 4;
+  EXPECT_FALSE(find_frames(7, Blob(std::move(torn))).at(0).is_nearly_right);
+  EXPECT_TRUE(find_frames(7, Blob(std::move(flipped))).at(0).is_nearly_right);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog
