@@ -8,6 +8,9 @@
 
 **Fix:** It is refused at twice that bound, as hopeless, so its producer throws as the manual says. The earlier case needs 1.2 times.
 
+**What failed:** Exactly twice the bound. An older test needs a whole shot of 3.4 MiB to pass a bound of 1 MiB. One batch of 4 MiB passes any bound, so a window may
+always take that much. This matters only for bounds under 2 MiB.
+
 **Test:** `AdmissionTest.AnUnfinishedWindowEndsAtTwiceItsStreamsBound`.
 
 **Cost:** A window between twice its stream's bound and twice its user's now needs a higher `stream_unread_mib`.

@@ -35,12 +35,16 @@ TEST_F(AdmissionTest, NamesAStreamsOwnBounds) {
 }
 
 TEST_F(AdmissionTest, AnUnfinishedWindowEndsAtTwiceItsStreamsBound) {
-  add(1, "ada", 0, 0);
-  admission.hold(1, {.unread_bytes = 1999, .needs_more_rounds = true});
-  EXPECT_EQ(bound(1), "");
-  admission.hold(1, {.unread_bytes = 2000, .needs_more_rounds = true});
-  ASSERT_EQ(bound(1), "unread_bytes of the stream (1000)");
-  EXPECT_TRUE(admission.judge(1, 1)->is_hopeless);
+  for (const auto& [own, most] : {std::pair<uint64_t, uint64_t>{5 << 20, 10 << 20}, {1000, kMaxBatchBytes}}) {
+    Admission roomy{{.stream = {100, own}, .node = {1000, 1 << 30}}};
+    roomy.add({.id = 1, .user = "ada"}, {400, 1 << 30});
+    roomy.hold(1, {.unread_bytes = most - 1, .needs_more_rounds = true});
+    EXPECT_FALSE(roomy.judge(1, 1));
+    roomy.hold(1, {.unread_bytes = most, .needs_more_rounds = true});
+    const BoundReached reached = roomy.judge(1, 1).value_or(BoundReached{});
+    EXPECT_THAT(reached.bound, HasSubstr("unread_bytes of the stream"));
+    EXPECT_TRUE(reached.is_hopeless);
+  }
 }
 
 TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
