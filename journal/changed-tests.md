@@ -276,3 +276,19 @@ A model that wrote none of the code read the changes to existing tests. It plant
 | The simulated job | A point that a result lacks counts as empty, and its counts are still checked. Using a device that isn't loaded now fails. |
 | The tests of `recover`, and `restores.py` | They pass `--gone`. One first requires the refusal without it. |
 | The other tests of versions and formats, the disks' tests, `model_rules.py` | They follow version 4, new signatures and the new layering. The simulated disk's buffer now starts dirty. |
+
+## From c689fd7a to 0.4.0
+
+Models that wrote none of the changes read each changed test, as they tested the fixes. These are the ones that they found looser. All others that they read were as strict or stricter.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_worker_that_is_refused_makes_room_by_reading_and_repeats_its_call` | It demanded `BacklogFull` for a call that was in part saved, which was the bug. `test_refused_workers.py` replaces it. | **Looser:** only calls that fit one batch must be repeatable. `a_workers_large_call_can_be_repeated` keeps the first demand, as a known issue. |
+| `GreyStories.SoDoThoseOfBusyCells` | Its story no longer had a takeover, so it failed. It now goes on through seeds until each kind of move has occurred. | **A change of seeds.** Each seed's own checks are the same. |
+| `SplitDealer.KeepsAUserWithinALimitOnCores` | The limit moved to the generator, and the test now slows its own runs. | **Looser:** it no longer shows that the limit is enforced. |
+| `SimulatedLead.TellsANodeOnly*` | Every node now saves every point. | Its bound on traffic is about seven times higher, by design. |
+| `SimulatedShare` | Its bids' timeouts grow, as a real generator's do. | Truer, but more lenient. |
+| The simulated etcd | A leader that removes itself passes that commit on. | More lenient. That real etcd does so wasn't checked, but the scripts on real nodes pass. |
+
+Two bugs' own scripts still fail, since they accept no refusal. `long_runs_of_splitting_starve_no_other_user` passes the new limit of a million detectors, and passes with 700 rounds for its 1,000.
+`soft_input_chooses_between_parallel_edges` is a known issue.
