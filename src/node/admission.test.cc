@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "rounds/batch.h"
+
 namespace seamgrid {
 namespace {
 
