@@ -12,6 +12,9 @@ offers its running run in the same way. It removes a job's files only if the cat
 
 **Option:** The kept run could have been cancelled again, with its counts. But a restore may be meant to undo that cancel, and a job that runs on loses nothing.
 
+**What failed:** An extension's count had the earlier runs of splitting twice, as a model that wrote none of the code showed (`JobMemory.CountsAnEarlierRunsSplittingOnce`).
+It is now a lower bound, so new runs of splitting may go uncounted if earlier runs had other points.
+
 **Tests:** `JobMemory.AnotherHistorysDeletionTakesOnlyWhatThatHistoryHad`, and the two after it.
 
 **Cost:** A job that was deleted after a recovery comes back, if a node that missed the recovery has more of it. A run that such a node brings back after its streams were deleted ends as `failed`, with its counts.

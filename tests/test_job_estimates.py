@@ -1,9 +1,10 @@
 """Work that costs far more than its estimate ends, or is refused, and holds up nobody else."""
 
+import subprocess
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, wait_until
+from harness import Cluster, release, wait_until
 from jobs import Job
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
@@ -38,15 +39,36 @@ def test_whole_shots_that_do_not_fit_together_are_refused(make_cluster: MakeClus
     assert "no room for the windows" in refused.stderr
 
 
-def test_a_job_fails_if_a_lowered_limit_leaves_its_shots_no_room(
+def test_a_job_whose_shots_lack_room_goes_on_once_they_have_it(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
     cluster = make_cluster(1)
     job = Job(cluster, Sweep(tmp_path, WHOLE_SHOTS, seconds=3600))
     wait_until(lambda: job.show()["started"])
     cluster.run("user", "limit", "default", "--unread_mib", 1)
-    wait_until(lambda: job.show()["state"] == "failed")
-    assert "the shot can't be finished" in job.show()["failure"]
+    log = cluster.directory / "node0/jobs/generator.log"
+    wait_until(lambda: "the shot can't be finished" in log.read_text())
+    (before,) = job.shots()
+    cluster.run("user", "limit", "default", "--unread_mib", 100)
+    wait_until(lambda: job.shots() > [before + 12])
+    cluster.run("job", "cancel", job.id)
+    assert job.show()["state"] == "cancelled"
+
+
+def test_a_run_keeps_the_room_that_an_earlier_release_gave_it(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    cluster.run("user", "limit", "default", "--unread_mib", 2)
+    workload = Sweep(tmp_path, {**WHOLE_SHOTS, "count": 2, "max_shots": 2}).workload
+    words = [release("c689fd7a") / "build/seamgrid", "submit", workload, "--cluster", cluster.file]
+    cluster.run("job", "wait", subprocess.check_output(words, text=True).split()[-1])
+
+
+def test_gaps_that_fall_behind_show_as_lag(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    entry = {"distance": 21, "modules": [1, 1], "p_bulk": 1e-4, "rounds_per_shot": 21, "rate": 100_000}
+    job = Job(make_cluster(1), Sweep(tmp_path, {**entry, "gaps": True, "count": 8}, seconds=3600))
+    wait_until(lambda: job.show()["lag_ms"]["max"] > 3000)
 
 
 def test_a_window_too_large_for_the_reference_is_not_compared(

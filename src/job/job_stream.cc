@@ -199,10 +199,8 @@ void JobStream::step(Time now) {
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
   if (offers.is_own_trouble) return give_up(offers.obstacle);
-  if (!offers.obstacle.empty()) {
-    producer_->next();  // It throws if the stream is lost. Otherwise the next generator would meet the same.
-    return finish(offers.obstacle);
-  }
+  // Even a shot that has no room may get it, from the user's other streams or from a higher limit.
+  if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
   on_acknowledged(offers.acknowledged);
   owed_from_ = offers.owed_from;
   last_ack_delay_ = offers.last_ack_delay;

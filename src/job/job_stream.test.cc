@@ -199,7 +199,6 @@ TEST_F(NextGenerator, SavesNoFailureForWantOfMemory) {
 TEST_F(NextGenerator, RestsAfterAnOfferLacksMemoryButNotAfterOneIsFenced) {
   struct Failing : OutbidProducer {
     std::optional<Refusal> offer(const RoundBatch&) override { std::rethrow_exception(failure); }
-    Position next() const override { std::rethrow_exception(failure); }
     std::exception_ptr failure;
   };
   const auto trouble_after = [&](const auto& failure) {

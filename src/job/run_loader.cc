@@ -3,6 +3,19 @@
 #include <spdlog/spdlog.h>
 
 namespace seamgrid {
+namespace {
+
+/// A run that an earlier release accepted has room for its streams' windows, but not for all their whole
+/// shots.
+RunRoom room_of(const PlannedRun& run, std::vector<StreamSizes> sizes, const RunRoom& accepted) {
+  RunRoom room = run.plan.room(run.owner, sizes);
+  for (StreamSizes& each : sizes) each.most_bytes = each.reserved_bytes;
+  RunRoom of_windows = run.plan.room(run.owner, sizes);
+  for (auto& [user, need] : of_windows.users) need.largest = room.users.at(user).largest;
+  return accepted == of_windows ? accepted : room;
+}
+
+}  // namespace
 
 void RunLoader::step(std::shared_ptr<const JobCatalog> catalog) {
   const bool is_new = std::exchange(catalog_, catalog) != catalog;
@@ -92,7 +105,7 @@ RunLoader::Work RunLoader::load_devices(const JobRun& record, const Loading& run
     const JobPlan& plan = planned->plan;
     RunNeeds needs{.sizes = plan.sizes};
     if (needs.sizes.empty()) needs.sizes = plan.measure(std::bind_front(&LoadedDevices::model, devices));
-    needs.room = plan.room(planned->owner, needs.sizes);
+    needs.room = room_of(*planned, needs.sizes, record.room);
     return [devices, needs, wanted](Loading& loaded) {
       std::tie(loaded.devices, loaded.needs) = std::tie(devices, needs);
       loaded.loaded.insert(wanted.begin(), wanted.end());

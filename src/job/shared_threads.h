@@ -21,7 +21,8 @@ struct SharedThreads {
   std::shared_ptr<Workers> gaps_of(const std::string& user) {
     std::shared_ptr<Workers> workers = gaps_[user].lock();
     if (!workers)
-      gaps_[user] = workers = std::make_shared<Workers>("gaps", usable_cores(), Workers::Priority::kLow);
+      gaps_[user] = workers =
+          std::make_shared<Workers>("gaps", 1 + usable_cores() / 4, Workers::Priority::kLow);
     return workers;
   }
 

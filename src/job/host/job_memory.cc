@@ -57,6 +57,19 @@ std::vector<JobRecord> JobMemory::offer(const JobRecords& jobs, const HoldsPiece
   return offered;
 }
 
+CountsByRun JobMemory::counted(const JobsProgress& progress) const {
+  CountsByRun counts;
+  for (const auto& [run, saved] : progress) {
+    const JobRecord* const job = job_with_run(seen.jobs, run);
+    const JobRun* const earlier = job != nullptr ? job->last_result_before(*job->run(run)) : nullptr;
+    uint64_t split_runs = 0;  // Unlike shots, they include the earlier runs'.
+    for (const PointProgress& point : saved.points) split_runs += point.split_runs;
+    counts[run] = saved.total().shots + split_runs -
+                  std::min(split_runs, earlier != nullptr ? earlier->shots.value_or(0) : 0);
+  }
+  return counts;
+}
+
 bool JobMemory::is_unlisted(RunTag run) const {
   return std::ranges::any_of(unlisted, [&](const JobRecord& job) { return job.run(run) != nullptr; });
 }

@@ -149,6 +149,16 @@ TEST(JobMemory, ARunThatHasCountedMoreThanItsEndGoesOnAndTheNextWaitsAgain) {
   }
 }
 
+TEST(JobMemory, CountsAnEarlierRunsSplittingOnce) {
+  Catalog catalog = with_run(at(2000, true), RunState::kDone, 7000);
+  catalog.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kRunning});
+  JobMemory memory;
+  memory.follow(catalog);
+  note_counts(catalog.jobs,
+              memory.counted({{6, JobProgress{.points = {{.split_runs = 7500}, {.shots = 20}}}}}));
+  EXPECT_EQ(catalog.jobs.at("job").runs[1].shots, 7520);
+}
+
 TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {
   Catalog own = at(2000, true);
   own.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kDone});

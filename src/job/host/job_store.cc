@@ -113,9 +113,9 @@ void JobStore::add_to(NodeStatus& status) {
   report.job_pieces_awaited = lack.awaited;
   report.jobs_problem = std::move(lack.problem);
   report.lacked_results.assign(lack.results.begin(), lack.results.end());
-  report.counted = counted();
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
+  report.counted = counted();
   report.unlisted_jobs = memory_.offer(
       status.catalog.jobs, [&](RunTag run, const std::string& id) { return files_.has(run, id); });
   if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
@@ -140,12 +140,8 @@ JobsProgress JobStore::progress() const {
 }
 
 CountsByRun JobStore::counted() const {
-  CountsByRun counts;
   const std::lock_guard lock(mutex_);
-  for (const auto& [run, progress] : progress_) {
-    for (const PointProgress& point : progress.points) counts[run] += point.done();
-  }
-  return counts;
+  return memory_.counted(progress_);
 }
 
 void JobStore::follow_catalog() {

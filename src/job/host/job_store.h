@@ -41,10 +41,10 @@ class JobStore {
 
   Blob bytes_for(const PutJobPiece& put) const;
   Duration step();
-  /// Needs `memory_mutex_`.
+  /// These two need `memory_mutex_`.
+  CountsByRun counted() const;
   void follow_catalog();
   void clean(const JobMemory& memory);
-  CountsByRun counted() const;
   Duration save_progress();
 
   const UserLimits default_limits_;

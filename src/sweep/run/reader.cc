@@ -73,6 +73,7 @@ void Reader::read() try {
   posted_ = false;
   std::unique_lock lock(mutex_);
   for (size_t bytes = 0; consumer_ && !is_stalled();) {
+    if (finds_gaps_ && !waiting_) break;  // Or corrections would queue here unseen, with no lag.
     if (bytes >= kBytesPerTask || arrivals.size() == kBatchesPerTask) {
       notify();
       break;
@@ -113,7 +114,7 @@ void Reader::accept(const Findings& findings) {
 void Reader::accept_with_gaps() try {
   std::unique_lock lock(mutex_);
   finds_gaps_ = consumer_ && findings_.front() != nullptr;
-  if (!finds_gaps_) return;
+  if (!finds_gaps_) return notify();
   const Findings findings = std::move(*findings_.front());
   findings_.pop();
   lock.unlock();
