@@ -74,7 +74,7 @@ void Election::step(GeneratorState state, Time followed_at, std::optional<NodeId
 
 void Election::step_lead(const GeneratorState& state, Time made_at) try {
   if (loop_.now() > made_at + LeadPolicy::kTimeout) return;
-  if (!lead_) lead_.emplace(self_, machine_, *pool_, outbox());
+  if (!lead_) lead_.emplace(machine_, *pool_, outbox());
   lead_->step(state);
   loop_.post([this, holds = lead_->holds(), keeps_failing = lead_->keeps_failing()] {
     holds_ = leads_ && holds;

@@ -4,9 +4,8 @@
 
 namespace seamgrid {
 
-Lead::Lead(NodeId self, LeadMachine& machine, ThreadPool& pool, Outbox outbox)
-    : self_(self),
-      loop_(machine.lead_loop()),
+Lead::Lead(LeadMachine& machine, ThreadPool& pool, Outbox outbox)
+    : loop_(machine.lead_loop()),
       outbox_(std::move(outbox)),
       errands_(loop_, pool, setbacks_, outbox_.to_host),
       steps_(machine, roster_, runs_, errands_) {}

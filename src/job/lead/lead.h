@@ -30,7 +30,7 @@ class Lead {
   };
 
   /// `machine` and `pool` must outlive this.
-  Lead(NodeId self, LeadMachine& machine, ThreadPool& pool, Outbox outbox);
+  Lead(LeadMachine& machine, ThreadPool& pool, Outbox outbox);
 
   /// Call it every 50 ms or so, and before any other.
   void step(const GeneratorState& state);
@@ -58,7 +58,6 @@ class Lead {
   void visit(NodeId node);
   std::vector<RangeLease> deal(NodeId node);
 
-  const NodeId self_;
   Loop& loop_;
   const Outbox outbox_;
   const uint64_t instance_ = loop_.random();  ///< See `Visit::lead`.

@@ -51,7 +51,7 @@ void lead_for_a_second(benchmark::State& state) {
       std::make_shared<const JobCatalog>(catalog), 1, {{kRun, job.planned}}, {{kRun, machine.loop.now()}}};
   const std::unique_ptr<ThreadPool> pool = machine.threads().make_pool(1);
   std::deque<std::pair<NodeId, Bytes>> mail;
-  Lead lead(0, machine, *pool,
+  Lead lead(machine, *pool,
             {[&](NodeId node, const ToFollower& visit) { mail.emplace_back(node, pack(visit)); }});
   std::vector<KnownCounts> followers(nodes);
   std::vector<std::deque<RangeLease>> leases(nodes);
