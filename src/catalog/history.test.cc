@@ -51,7 +51,7 @@ template <class Value>
 void fill(Value& value) {
   if constexpr (HasFields<Value>) {
     std::apply([](auto&... field) { (fill(field), ...); }, value.fields());
-  } else if constexpr (requires { value = 1; }) {
+  } else if constexpr (std::is_assignable_v<Value&, int>) {
     value = 1;
   }
 }
