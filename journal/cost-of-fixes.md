@@ -1,0 +1,16 @@
+# What the fixes of 0.4.0 cost a round
+
+Several fixes touch a round's path. Replicas look through each batch for named models, the journal sums each frame's columns, the kernel has one more branch in a half-pass, and a sweep's schedule reads its stop rules.
+
+`night.toml` ran for 15 s on three nodes of ten units, as in [Performance](../docs/performance.md#one-machine), on 32 virtual cores of an AMD EPYC. c689fd7a and b38bf5cd took turns, after one warm-up each.
+No run had a stream over 50 ms, or a refused, wrong or missing round. Each cell has the release's figure, and then the fixed one's.
+
+| Turn | Median lag, ms | p99 lag, ms | Nodes, ns a defect | Sweep, ns a defect | Wait for the host's cores, s |
+|---|---|---|---|---|---|
+| 1 | 7.6, 8.4 | 15.6, 17.7 | 89.8, 95.7 | 19.0, 19.9 | 6.1, 17.1 |
+| 2 | 7.1, 7.5 | 14.6, 15.4 | 88.0, 92.8 | 18.5, 19.4 | 0.3, 1.4 |
+| 3 | 7.5, 7.3 | 15.1, 14.9 | 92.1, 91.2 | 19.6, 18.9 | 1.9, 0.6 |
+| 4 | 8.8, 7.8 | 20.2, 16.9 | 92.2, 91.2 | 19.6, 19.2 | 21.6, 8.6 |
+
+The medians differ by 0 to 5%, and lie within the release's range. Lag follows the host's load, so four turns can't rule out a few percent.
+The fixes were timed only together. Devices, programs and jobs weren't timed, nor were the few fixes after b38bf5cd.
