@@ -61,6 +61,13 @@ def test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail(
     assert wide["low"] < per_round < wide["high"] < 1.4 * wide["low"]
 
 
+def test_masks_of_only_some_errors_lower_no_rate(tmp_path: Path) -> None:
+    masks = Counter({"obs_mistake_mask=E": 2600})
+    row = sinter.TaskStats("a", "x", {"rounds": 10}, shots=100_000, errors=26_000, custom_counts=masks)
+    (point,) = summary_of(write(tmp_path / "a.csv", [row]))["points"]
+    assert point["per_round"]["value"] == pytest.approx((1 - 0.48**0.1) / 2)
+
+
 def test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded(tmp_path: Path) -> None:
     def summary(**more: object) -> Any:
         counts = Counter(C0=90, E0=10, C9=150)

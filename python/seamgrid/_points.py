@@ -34,13 +34,14 @@ def _count(value: object) -> int | None:
     return value if isinstance(value, int) and 0 <= value < 2**63 else None
 
 
-def _by_mask(counts: Counter[str]) -> dict[str, int]:
-    """Each observable's errors, from what sinter counts with `count_observable_error_combos`."""
-    errors = Counter[str]()
-    for key, count in counts.items():
+def _by_mask(row: sinter.TaskStats) -> dict[str, int]:
+    """Each observable's errors, if sinter counted all of the row's with `count_observable_error_combos`."""
+    errors, masked = Counter[str](), 0
+    for key, count in row.custom_counts.items():
         if mask := re.fullmatch("obs_mistake_mask=([E_]+)", key):
             errors.update({f"L{i}": count for i, mark in enumerate(mask[1]) if mark == "E"})
-    return dict(+errors)
+            masked += count
+    return dict(+errors) if masked == row.errors else {}
 
 
 @dataclass(frozen=True)
@@ -102,7 +103,7 @@ class Point:
             metadata,
             row.shots - row.discards,
             row.errors,
-            by_observable or _by_mask(row.custom_counts),
+            by_observable or _by_mask(row),
             by_gap,
             row.strong_id,
             discards=row.discards,
