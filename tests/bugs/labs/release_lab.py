@@ -67,7 +67,7 @@ class Lab:
             f"nodes = [\n{members}]\n[limits]\n{self.limits}\n"
         )
 
-    def start(self, *nodes, release=None, env={}):
+    def start(self, *nodes, release=None):
         for n in nodes:
             self.release[n] = release or self.release[n]
             words = [
@@ -83,9 +83,7 @@ class Lab:
                 1,
             ]
             with open(TMP / f"node{n}.log", "a") as log:
-                self.running[n] = subprocess.Popen(
-                    list(map(str, words)), stdout=log, stderr=log, env=os.environ | env
-                )
+                self.running[n] = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log)
 
     def family(self, n):
         pid = self.running[n].pid

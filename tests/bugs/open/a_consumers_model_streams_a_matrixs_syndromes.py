@@ -21,10 +21,10 @@ producer = cluster.open_producer("q", model if os.environ.get("CONTROL") == "1" 
 try:
     producer.append(syndromes)
 except seamgrid.Error:
-    raise SystemExit(0)
+    raise SystemExit(0) from None
 producer.close()
 predictions = [each.observables for each in consumer if each.completes_shot][600:]
-wrong = sum((own != true).any() for own, true in zip(predictions, errors))
+wrong = sum((own != true).any() for own, true in zip(predictions, errors, strict=False))
 assert (len(predictions), wrong) == (600, 0), (
     f"600 rows gave {len(predictions)} shots, of which {wrong} are wrong"
 )

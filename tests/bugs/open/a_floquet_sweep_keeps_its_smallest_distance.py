@@ -1,6 +1,7 @@
 """One sweep of one Floquet family under one rule gets a fit over all its distances."""
 
-import json, os
+import json
+import os
 from common import TMP, command, sweep
 from floquet_circuits import floquet
 

@@ -1,6 +1,8 @@
 """A Floquet comparison that c689fd7a began gives both rules all their shots when it is extended."""
 
-import os, subprocess, sys
+import os
+import subprocess
+import sys
 from pathlib import Path
 from common import TMP
 from floquet_circuits import floquet

@@ -1,6 +1,7 @@
 """Floquet files whose length is a fixed multiple of d get their fit per shot, though they state no rounds."""
 
-import json, os
+import json
+import os
 from common import TMP, command, sweep
 from floquet_circuits import floquet
 

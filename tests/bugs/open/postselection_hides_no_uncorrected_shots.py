@@ -1,7 +1,10 @@
 """With postselection too, a decoder's model that can't correct kept shots gives no rate without them."""
 
 import os
-import numpy as np, seamgrid, sinter, stim
+import numpy as np
+import seamgrid
+import sinter
+import stim
 from common import TMP
 
 # Two errors cancel on the postselected D0, and leave D1, which the model gives no edge.

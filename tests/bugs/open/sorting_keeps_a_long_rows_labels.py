@@ -1,6 +1,8 @@
 """Sorting stats.csv keeps all labels of a colleague's combined row, so its shots still count once."""
 
-import csv, json, os
+import csv
+import json
+import os
 import sinter
 from common import TMP, sweep
 
