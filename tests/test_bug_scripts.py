@@ -1,4 +1,4 @@
-"""Each script in bugs/open shows a known issue by an assertion. Those in bugs/replaced must pass."""
+"""Each script in bugs/open shows a known issue by an assertion. Those in fixed and replaced must pass."""
 
 import os
 import re
@@ -20,7 +20,7 @@ class BrokenPromise(Exception):
 
 
 KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", raises=BrokenPromise)
-FOLDERS = {"open": [KNOWN], "replaced": []}
+FOLDERS = {"open": [KNOWN], "fixed": [], "replaced": []}
 if "SEAMGRID_QUIET_MACHINE" in os.environ:
     FOLDERS["timed"] = [KNOWN]  # They compare lags and shares of the cores.
 SCRIPTS = [
