@@ -8,7 +8,7 @@ With one voter and the two other machines killed, the stream opened and a job ra
 Another node takes the place of a voter that stays away, but that change needs a quorum too. So voters that go one at a time are replaced, and three at once are not.
 Until one returns, no stream opens, and no job starts, ends or counts unlogged points.
 
-**What we tried:** Every machine votes, by raising `kMaxVoters` to 15. Each row is one run.
+**What failed first:** Every machine votes, by raising `kMaxVoters` to 15. Each row is one run.
 
 | Case | Result |
 |---|---|
@@ -21,22 +21,20 @@ Until one returns, no stream opens, and no job starts, ends or counts unlogged p
 The cause of both faults is that a quorum is worked out from the number of machines, which holds only while all agree on the number of voters. `safe_to_stop` could use etcd's own list, and we didn't build that.
 But `recover`, and the rule that exactly a quorum resumes after a power loss, act when etcd doesn't answer, and a node that has restarted has no list. It would have to be saved, and an old disk would bring an old one.
 
-**Fix:** None. The bug costs only time, and the attempt put at risk the rules that keep data through a power loss or a partition. A fix is possible, with a new cluster version that holds the number of voters.
+**Fix:** The catalog holds the number of voters, `most_voters`, from cluster version 5 on. Without `replicas`, seven or more nodes all vote, up to 15. The catalog then outlasts whatever the streams do.
+With `replicas`, streams have at most five copies, and five voters match that. The number changes only once every member's cluster file calls for the other, and voters that are left over leave one by one.
 
-- To outlast any minority, nearly every machine must vote. Seven voters would only move the bound to nine machines. With a hundred, each change of the catalog would go to all, and wait for 51 disks.
-- No rule takes a spare voter out again, which a cluster would need if it went back to five on setting `replicas`.
-- The two voters that are left can't safely go on by themselves: the three may only be cut off, and still changing the catalog.
+| The first try's obstacle | Now |
+|---|---|
+| In mid-upgrade, programs disagreed on the quorum. | The number can't change until all nodes are upgraded. |
+| A node that has restarted has no list of voters. | Its copy of the catalog has the number beside the members, and it takes both from the latest copy that any node reports. |
+| `recover`'s guard took four for a quorum. | It still assumes three, the least that a quorum can be. |
+| Five racks survive two only with five voters. | That is promised only with `replicas`. We had wrongly taken it to rule out any other number. |
 
-[Quicker replacement](voters.md) has narrowed "at once" to about 15 s, and racks keep three voters from sharing one where there are three racks. No rule for five voters can pass the script itself.
-Seven voters could pass a like one, at these costs besides the above:
+**Cost:** On such clusters every node runs an etcd, with 25 to 40 MiB of writes in memory and [1.6 to 9% of a core](cells.md#results), and each change waits for most nodes' disks.
+Spare voters used to let the catalog outlive a majority that failed one at a time, and now it stops with the streams. `machine remove` of an earlier release waits in vain for etcd to have five members.
 
-| Cost | Five voters | Seven |
-|---|---|---|
-| Disks that sync each change, and that it waits for | 5 and 3 | 7 and 4 |
-| Machines that run an etcd, each with 25 to 40 MiB of writes in memory and [1.6 to 9% of a core](cells.md#results) | 5 | 7 |
-| Voters in two of six racks, and the most that may fail | 2 and 2 | 3 and 3 |
-| Voters in two of five racks | 2, which is survived | Up to 4, which isn't |
+**Left open:** Past 16 machines without `replicas`, eight voters are a minority. With `replicas` three are, as are [three of a stream's copies](any-minority.md). With a hundred voters, each change would wait for 51 disks.
 
-The last row is new, and decides it: five racks survive the loss of two only with five voters, so the number would have to depend on the racks as well, and change with them.
-
-**Test:** Its script, which is expected to fail. Its control passes.
+**Tests:** `Voters.OutlastAnyMinorityWithoutReplicas`, `Voters.GrowAndShrinkWithTheCluster` and `Voters.FollowReplicasOnceEveryNodeHasRestartedWithIt`.
+The script waited for exactly five voters before its fault. Its copy in `tests/bugs/replaced` waits for at least five.

@@ -40,7 +40,7 @@ def settle(cluster: Cluster) -> None:
 
 
 def test_recover_starts_no_catalog_beside_silent_voters(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(7, "--units", 1)
+    cluster = make_cluster(7, "--units", 1, "--replicas", 5)
     wait_until(lambda: len(voters(cluster)) == 5)
     write(cluster, "stream", 1)
     pids = [cluster.node(node)["pid"] for node in voters(cluster)[:3]]

@@ -212,12 +212,15 @@ struct Catalog {
   std::vector<NodeId> former_members;
   /// Those with which nodes have run since cluster version 5, until they are revoked.
   std::vector<RevokedMachine> used_certificates;
+  /// So many nodes vote, if there are enough. It is another number only from cluster version 5 on.
+  uint64_t most_voters = kUsualVoters;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
             identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations,
-            former_members, used_certificates)
+            former_members, used_certificates, most_voters)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }
+  size_t voters_among(size_t nodes) const { return nodes < most_voters ? nodes : most_voters; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;
   /// Of the stream that this history gave the id to. Certain, however old this copy is.

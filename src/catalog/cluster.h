@@ -15,6 +15,10 @@ using NodeId = uint32_t;
 constexpr NodeId kMaxNodeId = 999;
 /// With fewer copies, no machine could fail.
 constexpr size_t kLeastReplicas = 3;
+/// The catalog's voters. Without `replicas`, streams outlast any minority of the nodes, and so must the
+/// catalog: then every node votes, up to `kMaxVoters`. See journal/voters.md.
+constexpr size_t kUsualVoters = 5;
+constexpr size_t kMaxVoters = 15;
 
 /// One machine of the cluster, and its ports.
 struct Member {

@@ -114,9 +114,16 @@ void CatalogEdit::raise_version(ClusterVersion version) {
   version_ = version;
 }
 
+void CatalogEdit::set_most_voters(uint64_t count) {
+  if (count == catalog_->most_voters) return;
+  ++writes_wanted_;
+  most_voters_ = count;
+}
+
 ClusterMetadata CatalogEdit::next_metadata() const {
   ClusterMetadata next = ClusterMetadata::of(*catalog_);
   next.version = version_;
+  next.most_voters = most_voters_;
   if (has_command_) next.last_command = catalog_->revision + 1;
   std::ranges::copy(revoked_machines_, std::back_inserter(next.revoked_machines));
   std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));

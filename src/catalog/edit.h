@@ -13,7 +13,12 @@ class CatalogEdit {
  public:
   /// `term` is that of etcd's leader, which has just confirmed that the catalog is current.
   CatalogEdit(const CatalogKeys& keys, const IndexedCatalog& catalog, uint64_t term, NodeId writer)
-      : keys_(keys), catalog_(catalog), term_(term), version_(catalog->version), deleted_{writer} {}
+      : keys_(keys),
+        catalog_(catalog),
+        term_(term),
+        version_(catalog->version),
+        most_voters_(catalog->most_voters),
+        deleted_{writer} {}
 
   /// Without this edit's writes.
   const IndexedCatalog& catalog() const { return catalog_; }
@@ -39,6 +44,7 @@ class CatalogEdit {
   void defer_revocation(const RevokedMachine& machine);
   void record_certificate(const RevokedMachine& used);
   void raise_version(ClusterVersion version);
+  void set_most_voters(uint64_t count);
   /// Lets the edit commit only if at most so many other transactions have created streams of this user's
   /// meanwhile.
   void bound_racing_creations(const std::string& user, uint64_t transactions);
@@ -67,6 +73,7 @@ class CatalogEdit {
   const IndexedCatalog& catalog_;
   const uint64_t term_;
   ClusterVersion version_;
+  uint64_t most_voters_;
   DeletionCount deleted_;  ///< By this edit.
   std::vector<RevokedMachine> revoked_machines_;
   std::vector<RevokedMachine> deferred_revocations_;

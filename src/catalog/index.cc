@@ -42,13 +42,15 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.last_command,
           catalog.deferred_revocations,
           catalog.former_members,
-          catalog.used_certificates};
+          catalog.used_certificates,
+          catalog.most_voters};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
            catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines, catalog.last_command,
-           catalog.deferred_revocations, catalog.former_members, catalog.used_certificates) = fields();
+           catalog.deferred_revocations, catalog.former_members, catalog.used_certificates,
+           catalog.most_voters) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

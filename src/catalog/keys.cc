@@ -48,10 +48,11 @@ std::string CatalogKeys::of(const Tombstone& tombstone) const {
   return fmt::format("{}{:02x}", tombstones(), tombstone.group);
 }
 
-EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, ClusterVersion version) const {
+EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, ClusterVersion version,
+                                      uint64_t most_voters) const {
+  const ClusterMetadata first{.founding = random_name(), .version = version, .most_voters = most_voters};
   EtcdTransaction transaction;
-  transaction.writes.push_back(
-      {metadata(), write_record(ClusterMetadata{.founding = random_name(), .version = version}, version)});
+  transaction.writes.push_back({metadata(), write_record(first, version)});
   for (auto [id, member] : members) {
     member.is_new = true;
     transaction.writes.push_back({of(member), write_record(member)});

@@ -62,7 +62,8 @@ class CatalogKeys {
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
   /// The transaction that creates the catalog, unless there is one.
-  EtcdTransaction founding(const std::map<NodeId, Member>& members, ClusterVersion version) const;
+  EtcdTransaction founding(const std::map<NodeId, Member>& members, ClusterVersion version,
+                           uint64_t most_voters = kUsualVoters) const;
   /// Those that write a recovered catalog into an empty etcd. It exists from the last one on.
   std::vector<EtcdTransaction> restoring(const Catalog& catalog) const;
 

@@ -222,7 +222,7 @@ std::string ClusterStatus::why_needed(NodeId id, bool is_leaving) const {
     return fmt::format("{} other {}, nodes {}, can't reach each other", whose, what,
                        fmt::join(healthy, ", "));
   };
-  const size_t voters = std::min(nodes.size() - (is_leaving ? 1 : 0), kMaxVoters);
+  const size_t voters = catalog.voters_among(nodes.size() - (is_leaving ? 1 : 0));
   if (std::string why = shortfall(voters_left, voters, "the catalog's", "voters"); !why.empty()) return why;
   std::set<std::vector<NodeId>> groups;
   for (const auto& [stream_id, stream] : catalog.streams) {
@@ -250,7 +250,7 @@ bool ClusterStatus::voters_are_restarting() const {
     up += node.reply->etcd.serving || node.reply->etcd.awaits_restart ? 1 : 0;
     any_awaits |= node.reply->etcd.awaits_restart;
   }
-  return any_awaits && can_restart_a_voter(up, std::min({voters, nodes.size(), kMaxVoters}));
+  return any_awaits && can_restart_a_voter(up, catalog.voters_among(std::min(voters, nodes.size())));
 }
 
 bool ClusterStatus::has_left_etcd(NodeId id, uint64_t removed_by) const {
@@ -263,11 +263,11 @@ bool ClusterStatus::has_left_etcd(NodeId id, uint64_t removed_by) const {
   const size_t able = std::ranges::count_if(nodes | std::views::keys, could_vote);
   const auto sees_it_unfinished = [&](const Answer<NodeStatus>& node) {
     if (!node.reply) return false;
-    if (node.reply->etcd_members > std::min(nodes.size(), kMaxVoters)) return true;
+    if (node.reply->etcd_members > catalog.voters_among(nodes.size())) return true;
     const std::vector<NodeId>& voters = node.reply->etcd.voters;  // Earlier releases name none.
     return node.reply->etcd.serving && !voters.empty() &&
            (std::ranges::count(voters, id) != 0 || voters.size() != node.reply->etcd_members ||
-            voters.size() < std::min(able, kMaxVoters) || std::ranges::any_of(voters, is_learning));
+            voters.size() < catalog.voters_among(able) || std::ranges::any_of(voters, is_learning));
   };
   const auto sees_etcd = [&](const Answer<NodeStatus>& node) {
     return node.reply && node.reply->etcd.serving &&

@@ -214,6 +214,10 @@ class ControlPlane::State {
             [this](const std::set<NodeId>& nodes) {
               follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); }, [](auto&&...) {});
             },
+        .set_most_voters =
+            [this](size_t count) {
+              follower_.submit([count](CatalogEdit& edit) { edit.set_most_voters(count); }, [](auto&&...) {});
+            },
         .on_only_members =
             [this, self, certificate = machine_.certificate()](const Catalog& head) {
               revoke_what_is_due(self, certificate, head);

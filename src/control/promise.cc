@@ -77,7 +77,7 @@ RacksToSpare racks_to_spare(const ClusterFile& cluster, const ClusterStatus& sta
   const auto of = [&](const std::vector<NodeId>& nodes) { return racks_to_spare(cells.topology(), nodes); };
   const auto members = catalog.members | std::views::keys;
   RacksToSpare spare{.streams = of(best_replicas(cells, fewest_copies(cluster, catalog))),
-                     .voters = kMaxVoters / 2,
+                     .voters = catalog.most_voters / 2,
                      .members = of({members.begin(), members.end()})};
   for (const auto& [id, stream] : catalog.streams)
     spare.streams = std::min(spare.streams, of(stream.replicas));
@@ -102,9 +102,9 @@ std::string describe_promise(const ClusterFile& cluster, const ClusterStatus& st
                 "not of any minority of the cluster.",
                 copies, holders, spare, copies);
   promise += describe_spread(cluster, status, copies);
-  if (catalog.members.size() > kMaxVoters) {
+  if (catalog.members.size() > catalog.most_voters) {
     promise += fmt::format(" Opening a stream also needs {} of the catalog's {} voters.",
-                           majority_of(kMaxVoters), kMaxVoters);
+                           majority_of(catalog.most_voters), catalog.most_voters);
   }
   return promise;
 }

@@ -65,7 +65,7 @@ bool may_resume_by_itself(const ClusterStatus& status) {
   const auto can_vote = [](const NodeStatus& node) {
     return node.etcd.has_data && !node.etcd.data_unusable && !node.etcd.failing;
   };
-  return count_nodes(status, can_vote) >= majority_of(std::min(status.nodes.size(), kMaxVoters));
+  return count_nodes(status, can_vote) >= majority_of(status.catalog.voters_among(status.nodes.size()));
 }
 
 /// An earlier recovery left it waiting for that machine.
@@ -180,7 +180,8 @@ void check_absent_have_no_quorum(const ClusterStatus& status) {
     if (!node.reply) absent.push_back(id);
     if (node.reply && !node.reply->etcd.voters.empty()) lists_of_voters.push_back(node.reply->etcd.voters);
   }
-  const size_t quorum = majority_of(std::min(status.nodes.size(), kMaxVoters));
+  // The least that it may be, since only the absent may know that fewer vote now.
+  const size_t quorum = majority_of(std::min(status.nodes.size(), kUsualVoters));
   if (lists_of_voters.empty()) lists_of_voters.push_back(absent);
   for (std::vector<NodeId>& voters : lists_of_voters) {
     std::erase_if(voters, [&](NodeId id) { return std::ranges::count(absent, id) == 0; });

@@ -89,7 +89,9 @@ bool etcd_is_whole(Cluster& cluster) {
     return !member.learner &&
            std::ranges::count(cluster.file.nodes, member.peer_address, etcd_peer_address) != 0;
   });
-  return voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters);
+  const size_t nodes = cluster.file.nodes.size();
+  const bool all_vote = cluster.file.replicas == 0 && nodes >= kUsualVoters + 2;
+  return voters == members.size() && voters == std::min(nodes, all_vote ? kMaxVoters : kUsualVoters);
 }
 
 bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool job_runs) {

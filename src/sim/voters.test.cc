@@ -59,6 +59,80 @@ TEST(Voters, ThreeThatFail15SecondsApartLeaveAQuorum) {
   cluster.await(30s, "five voters", [&] { return has_five_voters_up(cluster); });
 }
 
+/// Voters go first.
+std::vector<NodeId> worst_minority(Cluster& cluster) {
+  std::vector<NodeId> lost = voters_of(cluster);
+  while (2 * lost.size() >= cluster.nodes().size())
+    lost.erase(lost.begin() + ptrdiff_t(cluster.world.below(lost.size())));
+  return lost;
+}
+
+void expect_catalog_to_outlast_a_minority(Cluster& cluster) {
+  const std::vector<NodeId> lost = worst_minority(cluster);
+  for (const NodeId id : lost) cluster.server(id).lose_power();
+  const std::string user = fmt::format("user{}", cluster.world.below(1'000'000));
+  cluster.change(LimitUser{.name = user, .streams = 1});
+
+  std::vector<NodeId> left;
+  std::ranges::copy_if(cluster.nodes(), std::back_inserter(left),
+                       [&](NodeId id) { return cluster.server(id).is_up(); });
+  for (const NodeId id : left) cluster.server(id).lose_power();
+  for (const NodeId id : left) cluster.server(id).start();
+  EXPECT_TRUE(cluster.change(LimitUser{.name = "ada", .streams = 2}).users.contains(user));
+  for (const NodeId id : lost) cluster.server(id).start();
+  cluster.await_health();
+}
+
+void await_all_voters(Cluster& cluster) {
+  cluster.await(120s, "etcd to have its voters", [&] { return etcd_is_whole(cluster); });
+  cluster.await_health();
+}
+
+TEST(Voters, OutlastAnyMinorityWithoutReplicas) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 4); seed++) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed, {.nodes = std::array<NodeId, 4>{7, 8, 9, 16}[seed % 4]});
+    cluster.found();
+    expect_catalog_to_outlast_a_minority(cluster);
+  }
+}
+
+TEST(Voters, GrowAndShrinkWithTheCluster) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 2); seed++) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed, {.nodes = 6});
+    cluster.found();
+    cluster.add_machine();
+    await_all_voters(cluster);
+    expect_catalog_to_outlast_a_minority(cluster);
+    cluster.remove_machine(cluster.world.below(7));
+    await_all_voters(cluster);
+    EXPECT_EQ(voters_of(cluster).size(), 5);
+    expect_catalog_to_outlast_a_minority(cluster);
+  }
+}
+
+TEST(Voters, FollowReplicasOnceEveryNodeHasRestartedWithIt) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 1); seed++) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed, {.nodes = 9, .racks = 5});
+    cluster.found();
+    for (const uint32_t replicas : {5, 0}) {
+      cluster.file.replicas = replicas;
+      for (const NodeId id : cluster.nodes()) {
+        EXPECT_EQ(cluster.status().catalog.voters_among(9), replicas == 0 ? 5 : 9);
+        cluster.server(id).kill();
+        cluster.server(id).start();
+        cluster.await_health();
+      }
+      cluster.await(200s, "the right voters", [&] { return voters_are_spread(cluster); });
+      EXPECT_EQ(voters_of(cluster).size(), replicas == 0 ? 9 : 5);
+      cluster.await_health();
+    }
+    expect_catalog_to_outlast_a_minority(cluster);
+  }
+}
+
 TEST(Voters, StallsAndOneCutLinkChangeNone) {
   Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0), {.nodes = 7, .replicas = 3});
   cluster.found();

@@ -13,7 +13,7 @@ using Kind = MembershipAction::Kind;
 
 constexpr uint32_t kMostDeference = 3;
 
-size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), kMaxVoters); }
+size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), seen.most_voters); }
 
 /// A machine that has yet to start mustn't count as a failure. But only disks that may be old say that it
 /// never did, so just one is excused: a majority of the rest is still no minority of all.
@@ -29,6 +29,11 @@ bool answers(const Observation& seen, const RaftMember& member) {
 
 bool serves(const Observation& seen, const RaftMember& member) {
   return answers(seen, member) && seen.answers.at(*member.node).serving;
+}
+
+bool all_serve(const Observation& seen) {
+  return std::ranges::all_of(*seen.membership,
+                             [&](const RaftMember& member) { return serves(seen, member); });
 }
 
 size_t others_serving(const Observation& seen, const RaftMember& leaving) {
@@ -89,7 +94,7 @@ bool is_blank(const EtcdReport& node) { return !node.running && !node.has_data &
 /// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
 /// data. The oldest etcd founds, since it couldn't join a newer one.
 std::optional<NodeId> founder(const Observation& seen) {
-  const auto first = seen.nodes | std::views::take(kMaxVoters);
+  const auto first = seen.nodes | std::views::take(kUsualVoters);
   if (count_answers(seen, is_blank) != seen.answers.size() ||
       !std::ranges::all_of(seen.nodes, [&](NodeId id) { return seen.answers.contains(id); })) {
     return std::nullopt;
@@ -223,7 +228,7 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
 // has every write that any of them has. With more, that disk and a lagging one could outvote the only current
 // one.
 bool MembershipRules::among_freshest(const Observation& seen) const {
-  const size_t quorum = majority_of(std::min(counted_nodes(seen), kMaxVoters));
+  const size_t quorum = majority_of(std::min(counted_nodes(seen), seen.most_voters));
   if (count_answers(seen, can_vote) < quorum) return false;
   const uint64_t revision = seen.answers.at(self_).revision;
   const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
@@ -263,6 +268,9 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
     if ((!member.node || (has_successor && is_abandoned(seen, member))) && can_spare(seen, member))
       return {Kind::kRemove, member.id};
   }
+  // All name the same one, so no more go than must.
+  if (voters(seen) > seen.most_voters && all_serve(seen) && seen.membership->back() != own)
+    return {Kind::kRemove, seen.membership->back().id};
   return {Kind::kNone};
 }
 
@@ -349,9 +357,7 @@ bool MembershipRules::should_spread(const Observation& seen) const {
   const Duration trial = kSpreadAfter * (1 << std::min(spreadings_, kMostDoublings));
   return could_spread_since_ &&
          seen.now - *could_spread_since_ >= trial + kJoinStagger * spares_before(seen, self_) &&
-         voters(seen) == wanted_voters(seen) && !refusal_of_version(seen, self_) &&
-         std::ranges::all_of(*seen.membership,
-                             [&](const RaftMember& member) { return serves(seen, member); });
+         voters(seen) == wanted_voters(seen) && !refusal_of_version(seen, self_) && all_serve(seen);
 }
 
 void MembershipRules::track_members(const Observation& seen) {

@@ -35,6 +35,7 @@ struct Observation {
   Topology topology;
   bool awaits_newcomer =
       false;  ///< One of `nodes` is silent, and as far as anyone knows has only been registered.
+  size_t most_voters = kUsualVoters;
 };
 
 /// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.

@@ -14,7 +14,7 @@ struct MembershipPolicy {
   /// So many nodes, spread over the racks, see to etcd's membership. The others stand by for `kStandByFor`,
   /// and a turn more for each node before them. Otherwise each election would make every node ask every
   /// other.
-  static constexpr size_t kCandidates = 2 * kMaxVoters;
+  static constexpr size_t kCandidates = 2 * kUsualVoters;
   static constexpr Duration kStandByFor = Ms(10'000);
   /// Between the looks of a voter or a candidate, and of any other node.
   static constexpr Duration kVoterRest = Ms(1500);

@@ -9,8 +9,6 @@
 
 namespace seamgrid {
 
-constexpr size_t kMaxVoters = 5;
-
 constexpr size_t majority_of(size_t count) { return count / 2 + 1; }
 
 /// Whether the others are a quorum meanwhile, or never could be.
@@ -73,9 +71,14 @@ struct EtcdReport {
   std::vector<NodeId> missed_voters;
   /// A machine's certificate was revoked while its etcd ran, and that has yet to serve again after a restart.
   bool awaits_restart = false;
+  /// Of its copy of the catalog.
+  uint64_t most_voters = kUsualVoters;
+  /// Its cluster file sets no `replicas`.
+  bool copies_to_all = false;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart)
+            is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart,
+            most_voters, copies_to_all)
 };
 
 }  // namespace seamgrid

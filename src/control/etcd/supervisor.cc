@@ -33,6 +33,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       rules_(self),
       nodes_(copy.head().members),
       nodes_revision_(copy.revision()),
+      most_voters_(copy.head().most_voters),
       strangers_(std::move(strangers)),
       newest_base_(copy.head().lineage.base),
       endpoint_turn_(self),
@@ -126,8 +127,7 @@ bool EtcdSupervisor::is_at_rest() {
   if (!quorum_ || quorum_->head.revision == 0 || answers_) return false;
   const std::vector<RaftMember>& membership = quorum_->membership;
   const auto is_unusual = [](const RaftMember& member) { return member.learner || !member.node; };
-  if (membership.size() != std::min(nodes_.size(), kMaxVoters) ||
-      std::ranges::any_of(membership, is_unusual)) {
+  if (membership.size() != wanted_voters() || std::ranges::any_of(membership, is_unusual)) {
     return false;
   }
   if (std::ranges::count(membership, std::optional(self_.id), &RaftMember::node) == 0) {
@@ -196,7 +196,9 @@ EtcdReport EtcdSupervisor::own_report() {
           .failed_starts = failed_starts_,
           .voters = {voters_.begin(), voters_.end()},
           .instance = instance_,
-          .missed_voters = rules_.missed_voters()};
+          .missed_voters = rules_.missed_voters(),
+          .most_voters = own.most_voters,
+          .copies_to_all = cluster_.replicas == 0};
 }
 
 MembershipAction EtcdSupervisor::decide() {
@@ -221,7 +223,8 @@ MembershipAction EtcdSupervisor::decide() {
                    .data_is_old = data_is_old(),
                    .store = store_,
                    .strangers = strangers_,
-                   .topology = topology()};
+                   .topology = topology(),
+                   .most_voters = most_voters_};
   for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
   for (const auto& [id, report] : *answers_) {
     if (seen.nodes.contains(id)) seen.answers[id] = report;

@@ -26,6 +26,8 @@ class EtcdSupervisor {
     std::function<void()> on_foreign;
     /// These nodes run this program, and the cluster's version is lower.
     std::function<void(const std::set<NodeId>&)> on_upgraded;
+    /// Every member's cluster file calls for this `Catalog::most_voters`, and the catalog has another.
+    std::function<void(size_t)> set_most_voters;
     /// At each step that finds this node in its place, and no former machine in etcd, whose vote may be
     /// needed.
     std::function<void(const Catalog& head)> on_only_members = [](const Catalog&) {};
@@ -100,6 +102,13 @@ class EtcdSupervisor {
   void look();
   void survey();
   void ask_callers();
+  /// From a `Catalog` or an `EtcdReport`.
+  void take_nodes_from(const auto& source) {
+    nodes_ = source.members;
+    nodes_revision_ = source.revision;
+    most_voters_ = source.most_voters;
+  }
+  size_t wanted_voters() const { return std::min(nodes_.size(), most_voters_); }
   void tell_later_members();
   /// `last_head` is what that node said before. If nothing was written since, its members are reused.
   bool read_quorum(const Member& node, const Catalog* last_head = nullptr);
@@ -117,6 +126,7 @@ class EtcdSupervisor {
   bool save_membership();
   void act(const MembershipAction& action);
   void raise_version();
+  size_t agreed_most_voters(ClusterVersion version);
   void restart_in_turn();
   void begin_start(bool from_data);
   void displace(uint64_t voter);
@@ -149,6 +159,7 @@ class EtcdSupervisor {
   // The cluster, as best known.
   std::map<NodeId, Member> nodes_;
   uint64_t nodes_revision_ = 0;
+  size_t most_voters_;
   std::map<NodeId, Member> later_members_;  ///< As the host was last told.
   std::set<NodeId> strangers_;              ///< Emptied by the first quorum.
   uint64_t newest_base_ = 0;                ///< Invariant: at least `data_base_`.

@@ -15,8 +15,9 @@ using Outcome = CatalogResult::Outcome;
 /// Faults on real etcd members. After each, every stream that was ever created must be there.
 class EtcdFaults : public testing::Test {
  protected:
-  void found(size_t nodes) {
+  void found(size_t nodes, uint32_t replicas = 0) {
     cluster_.emplace(nodes);
+    cluster_->file.replicas = replicas;
     cluster_->start_all();
     ASSERT_TRUE(cluster_->wait_until_running_nodes_are_healthy());
     create_streams(0);
@@ -187,16 +188,16 @@ TEST_F(EtcdFaults, ATransactionFailsIfWhatItRestsOnHasChanged) {
 }
 
 TEST_F(EtcdFaults, FiveOfSevenNodesVoteAndASpareReplacesOne) {
-  found(7);
-  EXPECT_EQ(voters(), kMaxVoters);
+  found(7, /*replicas=*/5);
+  EXPECT_EQ(voters(), kUsualVoters);
   const ClusterStatus status = cluster_->status();
   const auto voter =
       std::ranges::find_if(status.nodes, [](const auto& node) { return node.second.reply->etcd.serving; });
   cluster_->stop(voter->first);
-  EXPECT_TRUE(cluster_->wait_until([&](const ClusterStatus&) { return voters() == kMaxVoters; }));
+  EXPECT_TRUE(cluster_->wait_until([&](const ClusterStatus&) { return voters() == kUsualVoters; }));
   cluster_->start(voter->first);
   expect_recovery_of(voter->first);
-  EXPECT_EQ(voters(), kMaxVoters);
+  EXPECT_EQ(voters(), kUsualVoters);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "control/etcd/supervisor.h"
@@ -24,6 +25,19 @@ void EtcdSupervisor::raise_version() {
     if (report.program >= kProgramVersion) upgraded.insert(id);
   }
   if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
+}
+
+// The cluster files differ while `replicas` is being changed, so the number changes only once all agree.
+size_t EtcdSupervisor::agreed_most_voters(ClusterVersion version) {
+  const bool copies_to_all = cluster_.replicas == 0;
+  const bool needs_more = nodes_.size() - majority_of(nodes_.size()) >= majority_of(kUsualVoters);
+  const size_t wanted = copies_to_all && needs_more ? kMaxVoters : kUsualVoters;
+  if (wanted == most_voters_ || version < ClusterVersion::k5) return most_voters_;
+  if (!answers_ && server_.running()) survey();
+  const auto agrees = [&](NodeId id) {
+    return id == self_.id || (answers_->contains(id) && answers_->at(id).copies_to_all == copies_to_all);
+  };
+  return answers_ && std::ranges::all_of(nodes_ | std::views::keys, agrees) ? wanted : most_voters_;
 }
 
 // etcd checks a certificate only when a connection opens. Voters go in order of id.
@@ -64,12 +78,14 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {
         raise_version();
+        if (const size_t most = agreed_most_voters(quorum_->head.version); most != most_voters_)
+          host_.set_most_voters(most);
         if (server_.may_have_refused_callers()) restart_in_turn();
       } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
-                 majority_of(std::min(nodes_.size(), kMaxVoters))) {
+                 majority_of(wanted_voters())) {
         ClusterVersion version = kProgramVersion;
         for (const auto& [id, report] : *answers_) version = std::min(version, report.program);
-        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version));
+        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version, agreed_most_voters(version)));
       }
       break;
     case Kind::kWait:

@@ -23,7 +23,8 @@ size_t count_voters(const std::vector<RaftMember>& membership) {
 }  // namespace
 
 bool EtcdSupervisor::may_stand_by() const {
-  if (rank() < Policy::kCandidates || server_.running() || server_.has_data()) return false;
+  if (rank() < std::max(Policy::kCandidates, most_voters_) || server_.running() || server_.has_data())
+    return false;
   return host_.now() - restless_since_.value_or(host_.now()) <
          Policy::kStandByFor + Policy::kJoinStagger * rank();
 }
@@ -43,7 +44,7 @@ void EtcdSupervisor::look() {
     ++endpoint_turn_;
   }
   // Or all nodes of a new cluster would stay with its founder.
-  if (previous && voters_at_choice_ < kMaxVoters && count_voters(previous->membership) >= kMaxVoters)
+  if (previous && voters_at_choice_ < kUsualVoters && count_voters(previous->membership) >= kUsualVoters)
     previous.reset();
 
   if (server_.running() && !learning_ && !data_is_old() && read_quorum(self_)) {
@@ -106,8 +107,7 @@ void EtcdSupervisor::survey() {
   }
   for (const EtcdReport& report : heard) {
     if (identity == 0 || report.identity != identity || report.revision <= nodes_revision_) continue;
-    nodes_ = report.members;
-    nodes_revision_ = report.revision;
+    take_nodes_from(report);
   }
   std::erase_if(*answers_, [&](const auto& answer) {
     return !nodes_.contains(answer.first) && !cluster_.members().contains(answer.first);
@@ -126,8 +126,7 @@ void EtcdSupervisor::ask_callers() {
       continue;
     const bool is_own = identity == 0 ? !server_.has_data() : identity == report.identity;
     if (is_own && !quorum_ && report.revision > nodes_revision_) {
-      nodes_ = report.members;
-      nodes_revision_ = report.revision;
+      take_nodes_from(report);
     } else if (identity != 0 && !is_own && quorum_ && report.serving &&
                2 * nodes_.size() < report.members.size()) {
       server_.stop();
@@ -178,8 +177,7 @@ bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
     return false;
   }
   if (quorum.head.revision != 0) {
-    nodes_ = quorum.head.members;
-    nodes_revision_ = quorum.head.revision;
+    take_nodes_from(quorum.head);
     strangers_.clear();
   }
   voters_.clear();

@@ -238,7 +238,7 @@ class Story {
       return !going.contains(id) && !harmed_.contains(id) && etcd(id).is_voter() &&
              newest->store.members.contains(etcd(id).data->id);
     });
-    return intact >= majority_of(std::min(nodes().size(), kMaxVoters)) &&
+    return intact >= majority_of(std::min(nodes().size(), kUsualVoters)) &&
            size_t(std::ranges::count_if(nodes(), [&](NodeId id) {
              return !going.contains(id) && !harmed_.contains(id);
            })) >= majority_of(nodes().size());

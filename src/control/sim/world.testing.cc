@@ -94,6 +94,10 @@ EtcdSupervisor::Host Process::supervisors_host() {
           .on_upgraded =
               [this](const std::set<NodeId>& nodes) {
                 submit(std::bind_front(plan_upgrade, nodes), [](auto&&...) {});
+              },
+          .set_most_voters =
+              [this](size_t count) {
+                submit([count](CatalogEdit& edit) { edit.set_most_voters(count); }, [](auto&&...) {});
               }};
 }
 

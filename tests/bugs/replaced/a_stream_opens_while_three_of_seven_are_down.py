@@ -1,6 +1,6 @@
 """A stream opens, and a job starts and ends, while three of seven machines are down. They are voters of the catalog.
 
-CONTROL=1 kills one voter, and the two machines that don't vote.
+CONTROL=1 kills one voter, and any machines that don't vote.
 """
 
 import seamgrid
@@ -8,7 +8,7 @@ from admin_lab import CONTROL, MODEL, Lab, rows, wait
 
 lab = Lab(7)
 voters = lambda: [node["id"] for node in lab.status()["nodes"] if node["etcd_voter"]]
-is_settled = lambda: all(node["safe_to_stop"] for node in lab.status()["nodes"]) and len(voters()) == 5
+is_settled = lambda: all(node["safe_to_stop"] for node in lab.status()["nodes"]) and len(voters()) >= 5
 assert wait(is_settled, 60)
 first, second, third, *rest = voters()
 with seamgrid.Cluster(lab.file) as cluster, cluster.open_producer("old", MODEL) as producer:
