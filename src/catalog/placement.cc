@@ -13,6 +13,9 @@ namespace {
 
 using Policy = PlacementPolicy;
 
+/// After an outage, all that have returned are doubted for a moment, by the client or for lack of a quorum.
+enum class Fitness : uint8_t { kFit, kDoubted, kUnfit };
+
 class Placer {
  public:
   Placer(const StreamRecord& stream, const PlanContext& context, const CatalogEdit& edit)
@@ -28,7 +31,11 @@ class Placer {
   }
 
   const Cells& cells() const { return cells_; }
-  bool is_silent(NodeId id) const { return silent_.contains(id); }
+  Fitness fitness(NodeId id) const {
+    if (!silent_.contains(id)) return Fitness::kFit;
+    return context_.silent.contains(id) && !context_.without_quorum.contains(id) ? Fitness::kUnfit
+                                                                                 : Fitness::kDoubted;
+  }
 
   /// Nothing if no member takes streams.
   std::optional<NodeId> decoder() const {
@@ -40,7 +47,7 @@ class Placer {
     // Where its work is unknown, each model is spread by itself, since they differ in cost a hundredfold.
     sort_by(nodes, [&](NodeId id) {
       return std::tuple(
-          silent_.contains(id), has_work() ? work_of(id) : 0,
+          fitness(id), has_work() ? work_of(id) : 0,
           existing_.decoded_by(id, stream_.model_id) + created_.decoded_by(id, stream_.model_id),
           existing_.decoded_by(id) + created_.decoded_by(id), lot(id));
     });
@@ -53,8 +60,8 @@ class Placer {
     for (size_t cell = 0; cell < cells_.count(); cell++)
       nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
     sort_by(nodes, [&](NodeId id) {
-      return std::tuple(silent_.contains(id), cells_.distance(home, id),
-                        context_.cluster.replicas == 0 ? 0 : held(id), lot(id));
+      return std::tuple(fitness(id), cells_.distance(home, id), context_.cluster.replicas == 0 ? 0 : held(id),
+                        lot(id));
     });
     return nodes;
   }
@@ -174,10 +181,14 @@ std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContex
   if (const size_t copies = context.cluster.replicas; copies != 0 && replicas.size() > copies) {
     // A copy that shares a rack is better than one that is down. It moves once it can.
     const Topology& topology = placer.cells().topology();
-    const size_t fit = std::ranges::count_if(replicas, [&](NodeId id) { return !placer.is_silent(id); });
-    topology.spread(std::span(replicas).first(fit), copies, /*kept=*/1);
-    topology.spread(replicas, copies, /*kept=*/std::max<size_t>(fit, 1));
-    const bool all_are_fit = fit == replicas.size();
+    const bool all_are_fit = placer.fitness(replicas.back()) == Fitness::kFit;
+    size_t kept = 1;
+    for (const Fitness worst : {Fitness::kFit, Fitness::kDoubted, Fitness::kUnfit}) {
+      const size_t usable =
+          std::ranges::count_if(replicas, [&](NodeId id) { return placer.fitness(id) <= worst; });
+      topology.spread(std::span(replicas).first(usable), copies, kept);
+      kept = std::max(kept, usable);
+    }
     replicas.resize(copies);
     SG_CHECK(!all_are_fit || topology.of(replicas) == placer.cells().least_crowding());
     require_news(replicas, context);
@@ -199,7 +210,7 @@ std::vector<NodeId> best_spares(const StreamRecord& stream, NodeId leaving, cons
   std::vector<NodeId> staying = stream.replicas;
   std::erase(staying, leaving);
   const auto drawback = [&](NodeId node) {
-    return std::pair(placer.is_silent(node), cells.topology().added_by(node, staying));
+    return std::pair(placer.fitness(node), cells.topology().added_by(node, staying));
   };
   const auto least = drawback(std::ranges::min(spares, {}, drawback));
   std::erase_if(spares, [&](NodeId node) { return drawback(node) != least; });

@@ -15,6 +15,8 @@ struct PlanContext {
   std::vector<NearNode> near;
   /// If it is set, all that is known of any other node's health is in `silent` and `near`.
   std::optional<std::set<NodeId>> asked;
+  /// Those of `silent` that answer, and only lack the catalog's quorum. They come before the others.
+  std::set<NodeId> without_quorum;
 };
 
 /// Thrown by a plan whose choice has fallen on nodes that may be down. Ask them, and plan again.

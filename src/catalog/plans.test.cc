@@ -69,6 +69,16 @@ class Plans : public testing::Test {
   uint64_t revision_ = 0;
 };
 
+TEST_F(Plans, PreferNodesThatHaveJustReturnedToSilentOnes) {
+  found(7, 3);
+  context_.silent = {0, 1, 2, 3, 4};
+  context_.without_quorum = {3, 4};
+  context_.near = {{.id = 5, .down = true}};
+  create_many(20);
+  for (const auto& [id, stream] : catalog_->streams)
+    EXPECT_THAT(stream.replicas, testing::Each(testing::Ge(3)));
+}
+
 TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   found(25, 3);
   create_many(500);

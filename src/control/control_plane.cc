@@ -140,7 +140,7 @@ class ControlPlane::State {
            int surveys = 0) {
     const auto unknown = std::make_shared<std::optional<std::map<NodeId, Member>>>();
     const auto attempt = [=, this](CatalogEdit& edit) {
-      PlanContext context{.cluster = cluster_, .silent = down_.get()};
+      PlanContext context{.cluster = cluster_, .silent = down_.get(), .without_quorum = news.without_quorum};
       context.silent.insert(news.unfit.begin(), news.unfit.end());
       if (surveys < 2 && cluster_.replicas != 0) context.asked = news.asked;
       unknown->reset();

@@ -18,6 +18,7 @@ MemberHealth::News MemberHealth::news_at(Time time, uint64_t doubts) const {
     if (time - verdict.given > kTrustedFor || (verdict.is_fit && verdict.doubts < doubts)) continue;
     news.asked.insert(id);
     if (!verdict.is_fit) news.unfit.insert(id);
+    if (!verdict.is_fit && verdict.can_save) news.without_quorum.insert(id);
   }
   return news;
 }
@@ -39,9 +40,8 @@ Duration MemberHealth::step() {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, member] : nodes) {
       const auto found = reports.find(id);
-      verdicts_[id] = {host_.now(),
-                       found != reports.end() && !found->second.lost_quorum && !found->second.is_full,
-                       doubts};
+      const bool can_save = found != reports.end() && !found->second.is_full;
+      verdicts_[id] = {host_.now(), can_save && !found->second.lost_quorum, doubts, can_save};
     }
   }
   const News news = news_at(start, doubts);

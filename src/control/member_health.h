@@ -23,7 +23,8 @@ class MemberHealth {
   };
   struct News {
     std::set<NodeId> asked;
-    std::set<NodeId> unfit;  ///< Those of them that are silent, full, or cut off from the catalog.
+    std::set<NodeId> unfit;           ///< Those of them that are silent, full, or cut off from the catalog.
+    std::set<NodeId> without_quorum;  ///< Those that are only the last.
   };
 
   explicit MemberHealth(Host host) : host_(std::move(host)) {}
@@ -49,6 +50,7 @@ class MemberHealth {
     Time given;
     bool is_fit = false;
     uint64_t doubts = 0;  ///< When it was asked.
+    bool can_save = false;
   };
 
   News news_at(Time time, uint64_t doubts) const;

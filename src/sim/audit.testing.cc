@@ -155,8 +155,13 @@ bool voters_are_spread(Cluster& cluster) {
 }
 
 bool streams_are_spread(Cluster& cluster) {
-  return std::ranges::all_of(cluster.status().catalog.streams, [&](const auto& entry) {
-    return entry.second.moving_to.empty() && is_spread(cluster.file, entry.second.replicas);
+  const Catalog catalog = cluster.status().catalog;
+  ClusterFile at_work = cluster.file;
+  std::erase_if(at_work.nodes, [&](const Member& node) {
+    return catalog.members.contains(node.id) && catalog.members.at(node.id).draining;
+  });
+  return std::ranges::all_of(catalog.streams, [&](const auto& entry) {
+    return entry.second.moving_to.empty() && is_spread(at_work, entry.second.replicas);
   });
 }
 

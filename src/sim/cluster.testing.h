@@ -51,6 +51,8 @@ class Cluster {
 
   /// Asks one node after another until the change is made. Returns the catalog that results.
   Catalog change(const CatalogChange& change);
+  /// Repeats it until no stream moves.
+  void move_streams(const CatalogChange& cause);
   /// The first step of `add_machine`. The new node isn't started.
   NodeId register_machine(const std::string& rack = {});
   /// As `seamgrid machine add` and `replace` do. Returns the new node.
@@ -75,7 +77,6 @@ class Cluster {
 
  private:
   void tick_etcd();
-  void move_streams(const CatalogChange& cause);
 
   const SeededIds ids_;
   const std::shared_ptr<void> log_;

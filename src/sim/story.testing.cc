@@ -5,19 +5,12 @@
 #include "control/promise.h"
 #include "sim/audit.testing.h"
 #include "sim/faults.testing.h"
-#include "sim/job.testing.h"
+#include "sim/scene.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
 
 using Stage = Stream::Stage;
-
-/// For a healthy majority to do what it was asked. It is far more than any timeout of the product's.
-constexpr Duration kProgressLimit = 60s;
-constexpr Duration kJobLimit = 120s;
-constexpr Duration kSpreadLimit = 200s;
-constexpr size_t kMostStreams = 5;
-constexpr size_t kMostEtcdEntries = 1000;
 
 uint32_t draw_racks(World& dice, size_t nodes) { return 2 + dice.below(std::min<size_t>(nodes - 1, 6)); }
 
@@ -40,14 +33,6 @@ ClusterOptions draw_cluster(uint64_t seed) {
   return options;
 }
 
-JobOptions draw_job(World& dice) {
-  JobOptions job{.streams = uint32_t(1 + dice.below(3)),
-                 .unlogged = {1000 + dice.below(5000), 20 + dice.below(100)}};
-  job.stream.model = dice.below(Shots::kModels);
-  job.clocked_shots = job.streams * (600 + dice.below(1200)) / Shots::of_model(job.stream.model).length();
-  return job;
-}
-
 /// Of an earlier cluster with the same file, whose streams had the same ids.
 std::vector<DiskImage> disks_of_another_cluster(uint64_t seed, const ClusterOptions& options) {
   Cluster other(~seed, {.nodes = options.nodes, .replicas = options.replicas, .log = options.log});
@@ -63,39 +48,20 @@ std::vector<DiskImage> disks_of_another_cluster(uint64_t seed, const ClusterOpti
   return disks;
 }
 
-class Story {
+class Story : public Scene {
  public:
   Story(uint64_t seed, const ClusterOptions& options, std::vector<DiskImage> foreign_disks)
-      : cluster(seed, options), faults_(cluster, clients_, std::move(foreign_disks)) {}
+      : Scene(seed, options), faults_(cluster, clients_, std::move(foreign_disks)) {}
 
-  void run() {
-    watch_for_livelock();
-    cluster.found();
-    for (HostId host = kFirstClient; host < kFirstClient + 2; host++) {
-      clients_.emplace_back(cluster, host);
-      open_stream();
-    }
+ private:
+  void run() override {
+    begin();
     if (has_racks()) audit_first_placements();
     if (world_.chance(0.4)) job_.submit();
     suffer_passing_faults();
     if (world_.chance(0.3)) suffer_passing_faults();
     suffer_lasting_faults();
   }
-
-  Cluster cluster;
-
- private:
-  std::vector<Stream*> streams_in(Stage first, Stage last) {
-    std::vector<Stream*> found;
-    for (Client& client : clients_) {
-      for (Stream& stream : client.streams()) {
-        if (stream.stage >= first && stream.stage <= last) found.push_back(&stream);
-      }
-    }
-    return found;
-  }
-
-  bool has_racks() const { return !cluster.file.nodes.front().rack.empty(); }
 
   /// While all nodes are fit, a stream is spread from its start.
   void audit_first_placements() {
@@ -137,68 +103,6 @@ class Story {
     // A rack may have so many of the machines that it must hold a majority of the copies or voters.
     const size_t others = cluster.file.nodes.size() - lost.size();
     return others >= majority_of(kMaxVoters) ? lost : std::vector<NodeId>();
-  }
-
-  void watch_for_livelock() {
-    for (const auto& [node, host] : cluster.etcd.hosts) {
-      require(!host.data || host.data->log.size() < kMostEtcdEntries, "etcd is written to without end");
-    }
-    world_.after(100ms, [this] { watch_for_livelock(); });
-  }
-
-  void open_stream() {
-    clients_[world_.below(clients_.size())].open(
-        {.model = world_.below(Shots::kModels),
-         .rule = world_.chance(0.5) ? Rule::kPlain : Rule::kCorrelated,
-         .batch_rounds = uint32_t(5 + world_.below(30)),
-         .batch_period = world_.between(30ms, 200ms),
-         .confirm_period = world_.between(0s, 1s)});
-  }
-
-  void act_as_user() {
-    const std::vector<Stream*> streams = streams_in(Stage::kOpening, Stage::kRunning);
-    if (world_.below(kMostStreams) >= streams.size()) return open_stream();
-    Stream& stream = *streams[world_.below(streams.size())];
-    if (world_.chance(0.7)) {
-      stream.closing = true;
-    } else {
-      world_.count("consumer gone");
-      stream.is_read = false;
-      world_.after(world_.between(0s, 3s), [&stream] { stream.is_read = true; });
-    }
-  }
-
-  /// Each stream that is to run delivers new rounds, and each that is to close is read to its end and
-  /// deleted.
-  void await_progress(std::string_view when) {
-    std::map<const Stream*, Position> acknowledged;
-    for (const Stream* stream : streams_in(Stage::kOpening, Stage::kDeleting))
-      acknowledged[stream] = stream->checker.acknowledged();
-    const auto all_have_progressed = [&] {
-      std::erase_if(acknowledged, [](const auto& entry) {
-        const auto& [stream, before] = entry;
-        return stream->closing ? stream->stage == Stage::kDeleted : stream->checker.confirmed() > before;
-      });
-      return acknowledged.empty();
-    };
-    if (!world_.run_until(kProgressLimit, all_have_progressed)) {
-      throw Violation(fmt::format("waited in vain for progress {}.{}{}", when, describe_waiting(acknowledged),
-                                  cluster.problems()));
-    }
-  }
-
-  std::string describe_waiting(const std::map<const Stream*, Position>& waiting) {
-    std::string text;
-    for (const Stream* stream : streams_in(Stage::kOpening, Stage::kDeleting)) {
-      const StreamChecker& checker = stream->checker;
-      if (!waiting.contains(stream)) continue;
-      text += fmt::format(
-          " Waiting: {} (id {}), at stage {}{}, with {} rounds acknowledged, {} delivered and {} confirmed.",
-          checker.name(), checker.record() ? checker.record()->id : 0, int(stream->stage),
-          stream->closing ? " and closing" : "", checker.acknowledged().round, checker.delivered().round,
-          checker.confirmed().round);
-    }
-    return text;
   }
 
   void change_machines() {
@@ -268,25 +172,6 @@ class Story {
     settle();
   }
 
-  void settle() {
-    cluster.await_health();
-    cluster.await(kProgressLimit, "etcd to have its voters", [this] { return etcd_is_whole(cluster); });
-    if (has_racks()) {
-      cluster.await(kSpreadLimit, "the streams and voters to spread over the racks",
-                    [this] { return streams_are_spread(cluster) && voters_are_spread(cluster); });
-    }
-    cluster.await_health();
-    audit_catalogs(cluster, clients_);
-    cluster.await(kProgressLimit, "the nodes to keep just the users' streams",
-                  [this] { return nodes_agree_with_users(cluster, clients_, !job_.is_over()); });
-    for (Stream* stream : streams_in(Stage::kOpening, Stage::kDeleted)) {
-      if (std::exchange(stream->refused_rounds, 0) != 0) world_.count("rounds refused");
-    }
-  }
-
-  World& world_ = cluster.world;
-  std::deque<Client> clients_;
-  Job job_{cluster, draw_job(world_)};
   Faults faults_;
 };
 
@@ -302,16 +187,7 @@ Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
   } catch (const std::exception& error) {
     return {fmt::format("in an earlier cluster, without faults: {}", error.what())};
   }
-  Story story(seed, options, std::move(foreign_disks));
-  const World& world = story.cluster.world;
-  const Time start = world.now();
-  std::string violation;
-  try {
-    story.run();
-  } catch (const std::exception& error) {
-    violation = fmt::format("at {:.4f} s: {}", to_seconds(world.now() - start), error.what());
-  }
-  return {violation, world.counters, story.cluster.wires.digest(), world.now() - start};
+  return Story(seed, options, std::move(foreign_disks)).judge();
 }
 
 }  // namespace seamgrid::simulator
