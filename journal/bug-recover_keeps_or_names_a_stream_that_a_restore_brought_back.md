@@ -13,6 +13,6 @@ that most of its replicas' copies still list, whatever the newest says.
 **Not chosen:** A mark at every election, which uses up the catalog's memory of marks and shows no more forks. Nor does a node wait for its mark before it serves: streams resume without etcd, so that would
 prove nothing, and a full etcd would stop all reads.
 
-**Test:** `test_recover_keeps_a_deleted_stream_that_a_restore_brought_back`, `Rebuild.KeepsADeletedStreamThatMostOfItsReplicasHaveAgain`, and for the whole kind `CatalogSimulation.RecoveryKeepsOrNamesTheStreamsOfBothHistories`.
+**Test:** `test_recover_keeps_a_deleted_stream_that_a_restore_brought_back`, `Rebuild.KeepsADeletedStreamThatMostOfItsReplicasHaveAgain`, and for the whole kind `CatalogSimulation.RecoveryKeepsTheStreamsOfBothHistories`.
 
 **Cost:** One write to etcd after a start. A stream that the other history deleted comes back even if nobody has written to it since the restore.

@@ -70,6 +70,36 @@ def test_recover_keeps_a_deleted_stream_that_a_restore_brought_back(cluster: Clu
     check(cluster, "precious", 1)
 
 
+@pytest.mark.parametrize("misses_a_recovery", [False, True])
+def test_recover_keeps_the_streams_to_which_two_histories_gave_one_id(
+    cluster: Cluster, misses_a_recovery: bool
+) -> None:
+    def write_some(seeds: range) -> set[int]:
+        for seed in seeds:
+            write(cluster, f"stream{seed}", seed)
+        return {stream["id"] for stream in cluster.status()["streams"]}
+
+    copies = back_up_two(cluster)
+    first_ids = write_some(range(12))
+    wait_until(lambda: cluster.node(2)["state"] == "serving")
+    restore(cluster, copies)
+    wait_until(lambda: all(cluster.node(node)["state"] == "serving" for node in (0, 1)))
+    assert first_ids & write_some(range(12, 24))
+    if misses_a_recovery:
+        cluster.down()
+        put_back(cluster, 1, None)
+        start(cluster, 0, 1)
+        assert "wait for node 2" in cluster.run("recover", "--yes", "--timeout_s", 60, check=False).stderr
+    recover_with_the_third(cluster)
+    cluster.down()
+    cluster.up()
+    for seed in range(24):
+        check(cluster, f"stream{seed}", seed)
+    cluster.run("stream", "delete", "stream11")
+    assert "needs no recovery" in cluster.run("recover").stdout
+    assert not list(cluster.directory.glob("node*/journal/aside-*"))
+
+
 def test_a_user_who_was_added_after_the_backup_comes_back(make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cluster(3, "--tls")
     copies = back_up_two(cluster)

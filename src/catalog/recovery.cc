@@ -44,24 +44,36 @@ void take_placement(const StreamRecord& stream, IndexedCatalog& merged, RebuiltC
     latest = moved;
 }
 
+/// Of the recovery's own ids, which lie just below its base, and so above all that any history has given out.
+StreamId unused_id(const Catalog& merged, uint64_t base) {
+  StreamId id = base - 1;
+  while (merged.streams.contains(id)) id--;
+  return id;
+}
+
 void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   const uint64_t origin = std::exchange(stream.origin, 0);
-  if (const StreamRecord* const same_id = merged->stream(stream.id)) {
-    if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
-      result.left_out.push_back(stream);
-    if (same_id->token == stream.token && same_id->placement < stream.placement)
-      take_placement(stream, merged, result);
+  if (const auto known = result.ids.find(stream.token); known != result.ids.end()) {
+    stream.id = known->second;
+    if (merged->stream(stream.id)->placement < stream.placement) take_placement(stream, merged, result);
     return;
   }
+  const bool is_renumbered = merged->streams.contains(stream.id);
+  if (is_renumbered) stream.id = unused_id(*merged, result.catalog.revision);
+  result.ids[stream.token] = stream.id;
   if (const StreamRecord* const namesake = merged.stream(stream.user, stream.name)) {
-    // Of one history's two streams, the earlier had been deleted before the later took its name.
     StreamRecord earlier = *namesake;
-    StreamRecord& loser = earlier.id < stream.id && !merged->deleted(stream.id) ? earlier : stream;
+    // Both histories may have begun one run, whose counts go by the higher id. The rounds are the same.
+    const bool is_of_same_run = stream.job_run != 0 && stream.job_run == earlier.job_run;
+    // Of one history's two streams, the earlier had been deleted before the later took its name.
+    const bool may_be_later = !is_renumbered && !merged->deleted(stream.id);
+    StreamRecord& loser = earlier.id < stream.id && (is_of_same_run || may_be_later) ? earlier : stream;
     result.renamed[loser.id] = std::exchange(loser.name, fmt::format("recovered-{}", loser.id));
+    if (is_of_same_run) std::tie(loser.job_run, loser.temporary) = std::pair(0, true);
     merged.apply({merged->revision, {earlier}});
   }
   merged.apply({merged->revision, {stream}});
-  if (origin == merged->lineage.origin_of(stream.id)) return;
+  if (is_renumbered || origin == merged->lineage.origin_of(stream.id)) return;
   ClusterMetadata metadata = ClusterMetadata::of(*merged);
   metadata.lineage.merged[stream.id] = origin;
   merged.apply({merged->revision, {metadata}});
@@ -98,7 +110,7 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
 void keep_what_may_have_resumed(const std::map<NodeId, Catalog>& copies, NodeId node, IndexedCatalog& merged,
                                 RebuiltCatalog& result) {
   for (const StreamRecord& stream : copies.at(node).streams | std::views::values) {
-    if (merged->stream(stream.id) || stream.job_run != 0 || stream.temporary) continue;
+    if (result.ids.contains(stream.token) || stream.job_run != 0 || stream.temporary) continue;
     const size_t holders = std::ranges::count_if(stream.replicas, [&](NodeId replica) {
       const StreamRecord* const held =
           copies.contains(replica) ? copies.at(replica).stream(stream.id) : nullptr;
@@ -196,6 +208,8 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     throw Error("node {} has a later catalog than any had when this recovery began; run it again",
                 result.source);
   IndexedCatalog merged(newest);
+  result.catalog.revision = base;
+  for (const auto& [id, stream] : newest.streams) result.ids[stream.token] = id;
   for (const NodeId node : nodes) {
     if (!is_surely_ancestor(copies.at(node), newest)) merge(copies.at(node), newest, merged, result);
   }

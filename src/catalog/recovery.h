@@ -12,8 +12,8 @@ struct RebuiltCatalog {
   Catalog catalog;
   /// The node with the newest copy.
   NodeId source = 0;
-  /// Streams of a history that parted from the newest, whose ids the newest has given to others.
-  std::vector<StreamRecord> left_out;
+  /// By token, the id of each stream. It is a new one if another history had given out the same.
+  std::map<uint64_t, StreamId> ids;
   /// Streams that are now called `recovered-ID`, each with the name that another has.
   std::map<StreamId, std::string> renamed;
   /// See `rival_runs`.

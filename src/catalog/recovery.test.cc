@@ -71,11 +71,11 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
   shorter.users.at("ada").revoked = true;
   const Catalog longer = branch(32, 1152, "same name", 3000);
-  const auto [catalog, source, left_out, renamed, runs_left_out, replaced, on_strangers, limits] =
+  const auto [catalog, source, ids, renamed, runs_left_out, replaced, on_strangers, limits] =
       rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
 
   EXPECT_EQ(source, 1);
-  EXPECT_THAT(left_out, ElementsAre(shorter.streams.at(1152)));
+  EXPECT_EQ(catalog.streams.at(ids.at(9)).name, "same id");
   EXPECT_EQ(catalog.streams.at(1152), longer.streams.at(1152));
   EXPECT_EQ(catalog.streams.at(1024).name, "recovered-1024");
   EXPECT_TRUE(catalog.users.at("ada").revoked);
@@ -97,6 +97,32 @@ TEST(Rebuild, KeepsStreamsThatOnlyAJournalNamesUntilTheyAreDeleted) {
 Catalog recovered_from(const std::map<NodeId, Catalog>& copies,
                        const std::vector<StreamRecord>& journal = {}) {
   return rebuild_catalog(copies, recovery_base(copies.at(0).revision), {{0, journal}}).catalog;
+}
+
+TEST(Rebuild, GivesANewIdOnceToAStreamWhoseIdAnotherHistoryGaveOut) {
+  const Catalog ours = branch(31, 1024, "ours", 2000);
+  const Catalog theirs = branch(32, 1024, "theirs", 3000);
+  const StreamRecord in_journal = ours.with_origin(ours.streams.at(1024));
+  const Catalog at_once = recovered_from({{0, theirs}, {1, ours}}, {in_journal});
+  for (Catalog catalog : {at_once, recovered_from({{0, at_once}, {1, ours}}, {in_journal}),
+                          recovered_from({{0, recovered_from({{0, theirs}})}}, {in_journal})}) {
+    ASSERT_EQ(catalog.streams.size(), 3U);
+    EXPECT_EQ(catalog.streams.at(1024), theirs.streams.at(1024));
+    const StreamRecord kept = catalog.with_origin(catalog.streams.rbegin()->second);
+    EXPECT_EQ(std::tie(kept.name, kept.token), std::tie(in_journal.name, in_journal.token));
+    EXPECT_FALSE(theirs.deleted(kept.id));
+    catalog.streams.erase(kept.id);
+    EXPECT_TRUE(catalog.deleted(kept));
+  }
+}
+
+TEST(Rebuild, LeavesARunOneStreamForEachOfItsPlaces) {
+  for (const StreamId other_id : {1024, 1152}) {
+    std::map<NodeId, Catalog> copies{{0, branch(31, 1024, "job/0", 3000)},
+                                     {1, branch(32, other_id, "job/0", 2000)}};
+    for (auto& [node, copy] : copies) copy.streams.rbegin()->second.job_run = 5;
+    EXPECT_EQ(IndexedCatalog(recovered_from(copies)).counts().of_jobs(), 1U);
+  }
 }
 
 TEST(Rebuild, ProvesNoDeletionOfAnIdThatAnotherHistoryGaveOut) {

@@ -41,8 +41,6 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
   for (const std::string& name : rebuilt.disputed_limits)
     fmt::print("Two histories have different limits for {}; `user list` will show which were kept.\n",
                printable(name));
-  if (!rebuilt.left_out.empty()) fmt::print("These streams can't be kept, since others have their ids:\n");
-  std::ranges::for_each(rebuilt.left_out, print_stream);
   for (const auto& [id, name] : rebuilt.renamed) {
     fmt::print("{} has two streams called {}. One is now called recovered-{}.\n",
                printable(catalog.stream(id)->user), printable(name), id);

@@ -78,7 +78,10 @@ size_t most_in_touch(const ClusterStatus& status, const std::vector<NodeId>& nod
 }
 
 bool has_never_listed(const Catalog& catalog, const StreamRecord& stream) {
-  return !stream.name.empty() && catalog.stream(stream.id) == nullptr && !catalog.deleted(stream);
+  const StreamRecord* const same_id = catalog.stream(stream.id);
+  if (stream.name.empty() || (same_id && same_id->token == stream.token) || catalog.deleted(stream))
+    return false;
+  return std::ranges::count(catalog.streams | std::views::values, stream.token, &StreamRecord::token) == 0;
 }
 
 /// A node that hasn't settled may have another cluster's directory.
@@ -147,8 +150,8 @@ bool ClusterStatus::has_forgotten_stream_of(NodeId id) const {
   return node && node->settled &&
          std::ranges::any_of(node->report.unlisted_streams, [&](const StreamRecord& stream) {
            const StreamRecord* const listed = catalog.stream(stream.id);
-           if (listed != nullptr)
-             return listed->token == stream.token && listed->placement != stream.placement;
+           if (listed != nullptr && listed->token == stream.token)
+             return listed->placement != stream.placement;
            return has_never_listed(catalog, stream);
          });
 }

@@ -259,13 +259,19 @@ bool note_given_up(const ClusterStatus& status, RecoveryReport& report) {
   return found;
 }
 
-/// A line for each node that some stream waits for, or that isn't healthy.
-std::string obstacles(const ClusterStatus& status) {
+/// Each with one stream that waits for it.
+std::map<NodeId, StreamId> awaited_nodes(const ClusterStatus& status) {
   std::map<NodeId, StreamId> awaited;
   for (const auto& [id, node] : status.nodes) {
     if (node.reply)
       awaited.insert(node.reply->report.awaited_nodes.begin(), node.reply->report.awaited_nodes.end());
   }
+  return awaited;
+}
+
+/// A line for each node that some stream waits for, or that isn't healthy.
+std::string obstacles(const ClusterStatus& status) {
+  std::map<NodeId, StreamId> awaited = awaited_nodes(status);
   std::string lines;
   for (const auto& [id, node] : status.nodes) {
     if (status.healthy(id) && !awaited.contains(id)) continue;
@@ -496,7 +502,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
   ClusterStatus now;
-  std::set<StreamId> last_doubts;
+  std::set<StreamId> last_waiting;
   Time last_change = Clock::now();
   wait_for("the nodes to serve", now, [&] {
     now = status();
@@ -511,7 +517,11 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       return false;
     }
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
-    if (std::exchange(last_doubts, doubts) != doubts) last_change = Clock::now();
+    std::set<StreamId> waiting = doubts;
+    for (const auto& [node, stream] : awaited_nodes(now)) {
+      if (is_absent(node) && now.catalog.stream(stream)) waiting.insert(stream);
+    }
+    if (std::exchange(last_waiting, waiting) != waiting) last_change = Clock::now();
     const bool has_given_up = note_given_up(now, report);
     if (doubts.empty() && !has_given_up) {
       for (auto& [id, node] : now.nodes) {  // No waiting brings absent replicas back.
@@ -520,22 +530,23 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       now.unsure.clear();
       // A full disk may hold up its own node for good, but not the cluster.
       const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
-      return size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=
-                 majority_of(now.nodes.size()) &&
-             all_present([&](NodeId id) { return is_healthy(id) || has_full_disk(*now.nodes.at(id).reply); });
+      if (size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=
+              majority_of(now.nodes.size()) &&
+          all_present([&](NodeId id) { return is_healthy(id) || has_full_disk(*now.nodes.at(id).reply); }))
+        return true;
+    } else {
+      on_doubts();
+      cluster_.client().ask_all<bool>(now.catalog.members, order_to_accept_losses(now), kRequestTimeout);
     }
-    on_doubts();
-    cluster_.client().ask_all<bool>(now.catalog.members, order_to_accept_losses(now), kRequestTimeout);
     const auto awaits_absent = [&](StreamId id) {
       return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);
     };
-    if (!doubts.empty() && std::ranges::all_of(doubts, awaits_absent) &&
+    if (!waiting.empty() && std::ranges::all_of(waiting, awaits_absent) &&
         Clock::now() - last_change > std::min<Duration>(kTimeToObey, cluster_.timeout / 2)) {
       throw Error(
-          "the catalog serves, but {} streams wait for node {}; start it, with an empty directory if its "
-          "disk is "
-          "gone, and run this again",
-          doubts.size(), fmt::join(report.absent, " or "));
+          "the catalog serves, but streams wait for node {}; start it, with an empty directory if its disk "
+          "is gone, and run this again",
+          fmt::join(report.absent, " or "));
     }
     return false;
   });

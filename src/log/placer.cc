@@ -30,15 +30,27 @@ void Placer::place(StreamId stream, const Placement& placement) {
 void Placer::remove(StreamId stream) {
   unplaced_.erase(stream);
   if (!is_at_home()) return;
+  forget(stream);
+  if (Replica* replica = store_.find(stream)) {
+    store_.drop(*replica);
+    parts_.peers.part();
+  }
+}
+
+void Placer::renumber(StreamId from, StreamId to) {
+  Replica& replica = *find(from);
+  forget(from);
+  unplaced_.erase(to);
+  store_.renumber(replica, to);
+  take_up(replica);
+}
+
+void Placer::forget(StreamId stream) {
   parts_.left_out.forget(stream);
   parts_.abandonment.forget(stream);
   parts_.rejoin.forget(stream);
   parts_.held_probes.forget(stream);
   parts_.anti_entropy.forget(stream);
-  if (Replica* replica = store_.find(stream)) {
-    store_.drop(*replica);
-    parts_.peers.part();
-  }
 }
 
 void Placer::catalog_is_current(uint64_t revision) {

@@ -35,6 +35,7 @@ class Placer {
   // As in `Service`.
   void place(StreamId stream, const Placement& placement);
   void remove(StreamId stream);
+  void renumber(StreamId from, StreamId to);
   void catalog_is_current(uint64_t revision);
   /// The streams that wait for a current catalog.
   std::map<StreamId, Placement>& unplaced() { return unplaced_; }
@@ -45,6 +46,7 @@ class Placer {
   void on_old_disk(bool may_have_twin);
 
  private:
+  void forget(StreamId stream);
   void place_copy(Replica& replica, const Placement& placement);
   bool disputes(const Replica& replica, const Placement& later) const;
   /// False if the replica is of another stream with the same id.

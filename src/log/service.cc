@@ -345,6 +345,11 @@ void Service::give_up(StreamId stream) {
   remove(stream);
 }
 
+void Service::renumber(StreamId from, StreamId to) {
+  state_->placer.renumber(from, to);
+  state_->end_turn();
+}
+
 bool Service::is_unchecked(StreamId stream) const {
   return state_->find(stream)->is_unchecked(state_->cluster.recovered_until);
 }

@@ -187,6 +187,8 @@ class Service {
   void remove(StreamId stream);
   /// The same, but any rounds are set aside and listed in `ServiceStatus::given_up`.
   void give_up(StreamId stream);
+  /// Gives one of its `streams` an id that none of them has.
+  void renumber(StreamId from, StreamId to);
   /// Whether its copy, which must exist, has rounds that no other replica has confirmed since the last
   /// recovery.
   bool is_unchecked(StreamId stream) const;

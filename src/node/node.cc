@@ -6,6 +6,7 @@
 #include "node/job_feed.h"
 #include "node/peers.h"
 #include "node/program_models.h"
+#include "node/renumbering.h"
 #include "node/replacer.h"
 #include "node/session.h"
 #include "node/stamp_note.h"
@@ -266,6 +267,7 @@ class Node::State final : roundlog::Host {
     const auto [revision, origin] =
         std::exchange(followed_, {catalog.revision, catalog.lineage.origin_of(catalog.revision)});
     const bool has_parted = catalog.lineage.has_parted(revision, origin);
+    if (is_recovered) take_catalogs_ids(catalog, log_);
     if (is_recovered || has_parted) give_up_deleted_streams(has_parted);
     for (const StreamId id : is_recovered ? all_streams() : std::vector<StreamId>{}) follow_catalog(id);
     for (const StreamId id : changed) follow_catalog(id);
@@ -310,6 +312,7 @@ class Node::State final : roundlog::Host {
       moves_.remove(id);
       if (!log_.placement_version(id) || catalog.deleted(record_in_journal(id))) log_.remove(id);
     } else if (const StreamRecord* const record = catalog.stream(id); record && !is_displaced()) {
+      make_way_for(*record, log_);
       const roundlog::Placement placement = placement_of(*record);
       if (placement.has(options_.id)) {
         streams_.place(*record, catalog.limits_of(record->user, options_.cluster.limits.user).bounds);

@@ -34,7 +34,7 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
   }
 }
 
-TEST_F(CatalogSimulation, RecoveryKeepsOrNamesTheStreamsOfBothHistories) {
+TEST_F(CatalogSimulation, RecoveryKeepsTheStreamsOfBothHistories) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 12); ++seed) {
     Outcome outcome = simulate_fork(seed);

@@ -494,11 +494,10 @@ void Story::fork_by_a_restore() {
   for (const auto& [id, process] : world_.running) copies[id] = process->catalog();
   const RebuiltCatalog rebuilt = rebuild_catalog(copies, recovery_base(0));
   for (const StreamRecord& stream : in_service) {
-    const StreamRecord* const kept = rebuilt.catalog.stream(stream.id);
-    const bool is_kept = kept != nullptr && kept->token == stream.token;
-    if (!is_kept && std::ranges::count(rebuilt.left_out, stream.token, &StreamRecord::token) == 0)
-      throw Violation{fmt::format("stream {} is neither kept nor named", stream.id)};
-    world_.count(is_kept ? "stream kept" : "stream named");
+    if (!rebuilt.ids.contains(stream.token) ||
+        rebuilt.catalog.streams.at(rebuilt.ids.at(stream.token)).token != stream.token)
+      throw Violation{fmt::format("stream {} isn't kept", stream.id)};
+    world_.count(rebuilt.ids.at(stream.token) == stream.id ? "stream kept" : "stream renumbered");
   }
 }
 
@@ -518,9 +517,11 @@ void Story::recover() {
   std::map<NodeId, Catalog> copies;
   for (const auto& [id, process] : world_.running) copies[id] = process->catalog();
   const RebuiltCatalog rebuilt = rebuild_catalog(copies, base);
-  for (const StreamRecord& named : rebuilt.left_out) deleted_tokens_.insert(named.token);
-  kept_ = witnessed_;
-  std::erase_if(kept_, [&](const auto& stream) { return deleted_tokens_.contains(stream.second.token); });
+  kept_.clear();
+  for (auto [id, stream] : witnessed_) {
+    if (rebuilt.ids.contains(stream.token)) stream.id = rebuilt.ids.at(stream.token);
+    if (!deleted_tokens_.contains(stream.token)) kept_[stream.id] = stream;
+  }
   within_promise_ = true;
   identity_ = 0;  // Until all have the new catalog.
   world_.running.at(rebuilt.source)->supervisor.restore(rebuilt.catalog);

@@ -13,6 +13,10 @@ struct JournalSegment {
   uint64_t bytes = 0;
   /// Whose payloads were written here, wanted still or not.
   std::deque<std::pair<StreamId, Index>> entries;
+
+  void renumber(StreamId from, StreamId to) {
+    for (auto& [stream, index] : entries) stream = stream == from ? to : stream;
+  }
 };
 
 /// Where a journal stands on its disk.
@@ -57,6 +61,10 @@ class Journal {
   void condemn(uint64_t segment) { condemned_through_ = std::max(condemned_through_, segment); }
   bool has_condemned_segment() const {
     return !segments_.empty() && segments_.front().number <= condemned_through_;
+  }
+
+  void renumber(StreamId from, StreamId to) {
+    for (JournalSegment& segment : segments_) segment.renumber(from, to);
   }
 
   /// Null while that segment is still being written.

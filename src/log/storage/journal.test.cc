@@ -57,6 +57,31 @@ TEST_F(JournalTest, ReplaysWhatWasSynced) {
   }
 }
 
+TEST_F(JournalTest, ARenumberedStreamKeepsItsEntriesWhileSegmentsGo) {
+  for (int i = 0; i < 20; ++i) append(1);
+  const Mark end = store.find(1)->mark_at(20);
+  store.renumber(*store.find(1), 7);
+  store.create(1, {1, {0}}, Standing::kVoter);
+  append(1);
+  const auto is_whole = [&] {
+    const Replayed replayed = replay();
+    size_t listed = 0;
+    for (const JournalSegment& segment : replayed.extent.segments)
+      listed += std::ranges::count(segment.entries, 7, &std::pair<StreamId, Index>::first);
+    return listed >= 20 && replayed.replicas.at(7).holds(end) && replayed.replicas.at(1).end() == 1;
+  };
+  EXPECT_TRUE(is_whole());
+  const uint64_t last = platter.rbegin()->first;
+  store.journal().condemn(last);
+  Reclaimer reclaimer(options, store);
+  for (int step = 0; step < 50; ++step) {
+    append(2);
+    reclaimer.step();
+  }
+  EXPECT_GT(platter.begin()->first, last);
+  EXPECT_TRUE(is_whole());
+}
+
 TEST_F(JournalTest, AFastStreamPushesNoSlowOneOutOfMemory) {
   append(1);
   for (int i = 0; i < 40; ++i) append(2, 1000);

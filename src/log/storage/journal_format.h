@@ -42,7 +42,8 @@ struct StateRecord {
 
 struct DropRecord {
   StreamId stream = 0;
-  SG_FIELDS(stream)
+  StreamId becomes = 0;  ///< If it is set, the stream's records so far count as this one's.
+  SG_FIELDS(stream, becomes)
 };
 
 struct NodeRecord {

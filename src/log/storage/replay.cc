@@ -142,7 +142,11 @@ class Replayer {
       Pieces& pieces = streams_[state->stream];
       pieces.add(std::move(*state), segment.number);
     } else if (const auto* drop = std::get_if<DropRecord>(&record)) {
-      streams_.erase(drop->stream);
+      const auto dropped = streams_.extract(drop->stream);
+      if (!dropped || drop->becomes == 0) return;
+      streams_[drop->becomes] = std::move(dropped.mapped());
+      segment.renumber(drop->stream, drop->becomes);
+      for (JournalSegment& earlier : result_.extent.segments) earlier.renumber(drop->stream, drop->becomes);
     } else {
       result_.node = std::get<NodeRecord>(std::move(record));
     }

@@ -94,7 +94,7 @@ class Replica {
   explicit Replica(StreamId stream, const Checkpoint& start = {})
       : id(stream), start_(start), committed_(start), end_(start) {}
 
-  const StreamId id;
+  StreamId id;
   Votes votes;
   Blob label;  ///< See `Host::label_of`.
   ModelRuns model_runs;

@@ -88,6 +88,27 @@ void Store::drop(Replica& replica) {
   drop_stranded(id);
 }
 
+void Store::renumber(Replica& replica, StreamId to) {
+  SG_CHECK(find(to) == nullptr);
+  const StreamId from = std::exchange(replica.id, to);
+  const auto rekey = [&](auto& map) {
+    auto entry = map.extract(from);
+    if (!entry) return;
+    entry.key() = to;
+    map.insert(std::move(entry));
+  };
+  rekey(replicas_);
+  rekey(stranded_);
+  index_.erase(from);
+  index_.emplace(to, &replica);
+  if (damaged_.erase(from) != 0) damaged_.insert(to);
+  for (Cached& cached : cached_) cached.stream = cached.stream == from ? to : cached.stream;
+  std::ranges::replace(changes_, from, to);
+  journal_.renumber(from, to);
+  add(replica, DropRecord{from, to});
+  save_state(replica);
+}
+
 Location Store::add(Replica& replica, const Record& record, const Blob& payload) {
   last_vote_frame_ = replica.last_frame = journal_.open_frame();
   return journal_.add(record, payload);

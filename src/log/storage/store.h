@@ -35,6 +35,8 @@ class Store {
   std::map<StreamId, Replica>& replicas() { return replicas_; }
   Replica& create(StreamId stream, const Placement& placement, Standing standing, Blob label = {});
   void drop(Replica& replica);
+  /// No replica may have that id. Its entries stay where they are on the disk.
+  void renumber(Replica& replica, StreamId to);
 
   /// Call it after changing a replica's votes.
   void save_state(Replica& replica);
