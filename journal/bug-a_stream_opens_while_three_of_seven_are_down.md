@@ -31,6 +31,8 @@ With `replicas`, streams have at most five copies, and five voters match that. T
 | `recover`'s guard took four for a quorum. | It still assumes three, the least that a quorum can be. |
 | Five racks survive two only with five voters. | That is promised only with `replicas`. We had wrongly taken it to rule out any other number. |
 
+The first version failed on 16 simulated nodes: those past the tenth called themselves serving for one step before they joined. They now wait, and 300 seeds of each test below pass.
+
 **Cost:** On such clusters every node runs an etcd, with 25 to 40 MiB of writes in memory and [1.6 to 9% of a core](cells.md#results), and each change waits for most nodes' disks.
 Spare voters used to let the catalog outlive a majority that failed one at a time, and now it stops with the streams. `machine remove` of an earlier release waits in vain for etcd to have five members.
 

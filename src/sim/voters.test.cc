@@ -89,7 +89,7 @@ void await_all_voters(Cluster& cluster) {
 }
 
 TEST(Voters, OutlastAnyMinorityWithoutReplicas) {
-  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 4); seed++) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 24); seed++) {
     SCOPED_TRACE(seed);
     Cluster cluster(seed, {.nodes = std::array<NodeId, 4>{7, 8, 9, 16}[seed % 4]});
     cluster.found();

@@ -214,7 +214,8 @@ MembershipAction EtcdSupervisor::decide() {
   }
   if (!restless_since_) restless_since_ = host_.now();
   if (standing_by_) {
-    if (quorum_ && quorum_->head.revision != 0) return {Kind::kNone};
+    // It may just have learnt that it is to vote.
+    if (quorum_ && quorum_->head.revision != 0 && rank() >= most_voters_) return {Kind::kNone};
     return {.kind = Kind::kWait, .reason = "waiting for the catalog's voters"};
   }
   if (!answers_) survey();
