@@ -16,7 +16,7 @@ TIME_LIMIT_S = 900
 
 
 class BrokenPromise(Exception):
-    """A script ended by an assertion, and not by any other error."""
+    """A script ended by an assertion of its own, and not by one of its set-up, or any other error."""
 
 
 KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", raises=BrokenPromise)
@@ -54,6 +54,9 @@ def test_it_is_fixed(bug_script: Path, tmp_path: Path) -> None:
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, ending)  # An interrupted script stops its nodes.
     said = (tmp_path / "errors").read_text(errors="replace")
-    if process.returncode == 1 and re.search("^AssertionError", said.rpartition("Traceback (")[2], re.M):
-        raise BrokenPromise(said)
+    frames, assertion, _ = said.partition("\nAssertionError")
+    if process.returncode == 1 and assertion:
+        asserter = Path(re.findall(r'^  File "(.*)", line', frames, re.M)[-1])
+        if asserter in (bug_script, BUGS / "labs/simulator.py"):
+            raise BrokenPromise(said)
     assert process.returncode == 0, said
