@@ -23,4 +23,4 @@ A least variance of 0.3 wasn't tried: it would multiply the runs of points that 
 
 **Cost.** No time. With 24 runs the upper end is a quarter higher, and with 100, 6%. An estimate weighs less in a fit.
 
-**Tests.** `Splitting.FewIntervalsOfSkewedRunsLieBelowTheirMean`. `Splitting.GivesTheExactSumOfARepetitionCodeUnderEveryRule` asks for 5% again, as it first did.
+**Tests.** `Splitting.FewIntervalsOfSkewedRunsLieBelowTheirMean`. `SplittingByRule.GivesTheExactSumOfARepetitionCode` asks for 5% again, as it first did.

@@ -13,6 +13,8 @@
 namespace seamgrid {
 namespace {
 
+constexpr Duration kHang = std::chrono::minutes(5);
+
 ShotSource source_of(const std::string& dem, Rule rule = kDefaultRule) {
   auto device = std::make_shared<const Device>(compile_noisy_model(dem, "test"));
   return {device, rule, device->model.source_length(), NoiseKey("test")};
@@ -65,7 +67,7 @@ double exact_rate(int distance, double chance, Rule rule = kDefaultRule) {
 
 SplitProgress split(const SplitPoint& point, size_t threads = 2) {
   SplitRun run({point}, {.threads = threads});
-  EXPECT_TRUE(run.wait(std::chrono::minutes(25)));  // Only so that a hang ends.
+  EXPECT_TRUE(run.wait(kHang));
   return run.progress();
 }
 
@@ -74,39 +76,55 @@ void expect_near(const SplitTally& tally, double truth) {
   EXPECT_NEAR(tally.sum / tally.runs / truth, 1, 4 * tally.relative_error());
 }
 
-TEST(Splitting, GivesTheExactSumOfARepetitionCodeUnderEveryRule) {
-  for (const Rule rule : kRules) {
-    const double truth = exact_rate(7, 7e-5, rule);
-    ASSERT_LT(truth, 1e-14);
-    expect_near(split({"", source_of(repetition_code(7, 7e-5), rule), 0.05}).tallies[0], truth);
-  }
+/// The thread sanitizer has the time for this, where it lacks that for a whole estimate.
+void expect_a_few_runs_at_once(const ShotSource& source) {
+  SplitRun run({{"", source, 0.05}}, {.threads = 2});
+  const Time limit = Clock::now() + kHang;
+  while (!run.wait(std::chrono::milliseconds(1)) && run.progress().runs < 4) ASSERT_LT(Clock::now(), limit);
+  EXPECT_GE(run.progress().runs, 4);
+  EXPECT_THAT(run.progress().failures, testing::IsEmpty());
 }
 
-TEST(Splitting, FindsWaysOfFailingThatAreScarceWhenHot) {
-  const std::string code = repetition_code(9, 7e-4);
-  const double own = exact_rate(9, 7e-4);
-  for (const auto& [more, rate] : std::map<std::string, double>{
-           {"error(1e-13) L0\n", 1e-13}, {repetition_code(3, 2e-7, 10, 1), exact_rate(3, 2e-7)}}) {
-    SCOPED_TRACE(more);
-    expect_near(split({"", source_of(code + more), 0.05}).tallies[0], own + rate);
-  }
+using SplittingByRule = testing::TestWithParam<Rule>;
+
+TEST_P(SplittingByRule, GivesTheExactSumOfARepetitionCode) {
+  const double truth = exact_rate(7, 7e-5, GetParam());
+  ASSERT_LT(truth, 1e-14);
+  expect_near(split({"", source_of(repetition_code(7, 7e-5), GetParam()), 0.05}).tallies[0], truth);
 }
 
-TEST(Splitting, FindsRareFaultsThatFailOnlyWithOthers) {
+TEST_P(SplittingByRule, ThreadsShareThePlan) {
+  expect_a_few_runs_at_once(source_of(repetition_code(7, 7e-5), GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SplittingByRule, testing::ValuesIn(kRules),
+                         [](const auto& each) { return std::string(rule_name(each.param)); });
+
+TEST(Splitting, FindsAFatalFaultThatIsScarceWhenHot) {
+  const std::string dem = repetition_code(9, 7e-4) + "error(1e-13) L0\n";
+  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(9, 7e-4) + 1e-13);
+}
+
+TEST(Splitting, FindsAShortCodeWhoseFailuresAreScarceWhenHot) {
+  const std::string dem = repetition_code(9, 7e-4) + repetition_code(3, 2e-7, 10, 1);
+  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(9, 7e-4) + exact_rate(3, 2e-7));
+}
+
+using SplittingRareFaults = testing::TestWithParam<const char*>;
+
+TEST_P(SplittingRareFaults, FindsThoseThatFailOnlyWithOthers) {
   const std::string code = repetition_code(11, 1e-3);
-  for (const std::string more : {
-           "error(1e-8) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7\n",
-           "error(1e-8) D0 D1 ^ D1 D2 ^ D2 D3 ^ D3 D4\n",
-           "error(1e-9) D1 D7\n",
-           "error(1e-7) D0 D1 ^ D1 D2 ^ D2 D3\nerror(1e-6) D4 D5 ^ D6 D7 ^ D8 D9\n",
-           "error(1e-10) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7 ^ D8 D9\nerror(1e-7) D0 D1 ^ D2 D3\n",
-       }) {
-    SCOPED_TRACE(more);
-    const double truth = exact_rate(code + more);
-    ASSERT_GT(truth, 10 * exact_rate(code));
-    expect_near(split({"", source_of(code + more), 0.1}).tallies[0], truth);
-  }
+  const double truth = exact_rate(code + GetParam());
+  ASSERT_GT(truth, 10 * exact_rate(code));
+  expect_near(split({"", source_of(code + GetParam()), 0.1}).tallies[0], truth);
 }
+
+INSTANTIATE_TEST_SUITE_P(
+    , SplittingRareFaults,
+    testing::Values("error(1e-8) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7\n",
+                    "error(1e-8) D0 D1 ^ D1 D2 ^ D2 D3 ^ D3 D4\n", "error(1e-9) D1 D7\n",
+                    "error(1e-7) D0 D1 ^ D1 D2 ^ D2 D3\nerror(1e-6) D4 D5 ^ D6 D7 ^ D8 D9\n",
+                    "error(1e-10) D0 D1 ^ D2 D3 ^ D4 D5 ^ D6 D7 ^ D8 D9\nerror(1e-7) D0 D1 ^ D2 D3\n"));
 
 TEST(Splitting, FindsFailuresThatTakeMoreRareFaultsThanArePinned) {
   const std::string dem = repetition_code(9, 1e-5) + "error(0.02) D0 D1\n";
@@ -132,9 +150,15 @@ TEST(Splitting, HarmlessFaultsThatSaturateDontEndTheWarmingOfOthers) {
   }
 }
 
+ShotSource long_and_short_code() {
+  return source_of(repetition_code(15, 4e-3) + repetition_code(9, 3e-4, 14, 1));
+}
+
+TEST(Splitting, ThreadsShareThePlanOfWeakSpots) { expect_a_few_runs_at_once(long_and_short_code()); }
+
 TEST(Splitting, FindsAShortQuietCodeBesideALongNoisyOne) {
-  const std::string both = repetition_code(15, 4e-3) + repetition_code(9, 3e-4, 14, 1);
-  expect_near(split({"", source_of(both), 0.05}).tallies[0], exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
+  expect_near(split({"", long_and_short_code(), 0.05}).tallies[0],
+              exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
 }
 
 TEST(Splitting, MostRunsMeetAWayWithOneFaultFewerThatMakesHalfTheRate) {
