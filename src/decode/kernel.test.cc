@@ -205,7 +205,7 @@ class KernelTest : public testing::Test {
 };
 
 TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
-  ensemble_one_in = 11;
+  ensemble_one_in = 2;
   for (uint64_t seed = 0; seed < 24 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -221,7 +221,6 @@ TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWhenNeighboursLieTooFarApartForThreeLoads) {
-  ensemble_one_in = INT_MAX;
   Random random(8);
   const Models models =
       for_each_set(compile_model(surface_code_dem({.distance = 33, .rounds = 3, .p_bulk = 0.004}), "test"));
@@ -234,7 +233,7 @@ TEST_F(KernelTest, MatchesTheReferenceWhenNeighboursLieTooFarApartForThreeLoads)
 }
 
 TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
-  ensemble_one_in = 97;
+  ensemble_one_in = 31;
   for (uint64_t seed = 0; seed < 200 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -247,7 +246,6 @@ TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithHeraldsAndWithManyOrDistantBackers) {
-  ensemble_one_in = 5;
   const ChainOptions cases[] = {{.heralds = 1},
                                 {.heralds = 5, .delay = 1},
                                 {.length = 40, .heralds = 2, .backers = 3, .delay = 4},
@@ -282,7 +280,7 @@ TEST_F(KernelTest, MatchesTheReferenceInHalfPassesThatMatch) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {
-  ensemble_one_in = 10;
+  ensemble_one_in = 4;
   Random random(1);
   expect_reference_on_shots(toric_code_dem(6, 8, 0.02), 40, random);
   EXPECT_GT(failed, 10);
@@ -340,7 +338,6 @@ TEST_F(KernelTest, GrowsOnlyTheEndsOfALongCluster) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
-  ensemble_one_in = INT_MAX;
   Random random(5);
   std::string dem;
   constexpr uint32_t kDetectors = 1 << 17;
@@ -358,7 +355,7 @@ TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
 }
 
 TEST_F(KernelTest, MatchesTheReferenceOnDamagedModelsThatStillPassValidation) {
-  ensemble_one_in = 37;
+  ensemble_one_in = 11;
   Random random(8);
   int accepted = 0;
   for (int seed = 0; seed < 24 && !HasFailure(); seed++) {
