@@ -90,6 +90,7 @@ TEST(Racks, ALostOneIsMadeGood) {
   const Duration lag = cluster.worst_lag();
   fmt::print("five racks again after {:.1f} s, with {} ms more lag\n", 1 + to_seconds(took),
              (lag - cluster.calm_lag) / 1ms);
+  EXPECT_LT(lag, 150ms);
   EXPECT_LT(lag, cluster.calm_lag + 50ms);
 }
 
@@ -104,6 +105,7 @@ TEST(Racks, OneRestartGivesThemToARunningCluster) {
   const Duration lag = cluster.worst_lag();
   fmt::print("spread after {:.1f} s, with {} ms more lag\n", 1 + to_seconds(took),
              (lag - cluster.calm_lag) / 1ms);
+  EXPECT_LT(lag, 150ms);
   EXPECT_LT(lag, cluster.calm_lag + 50ms);
   cluster.await(60s, "the voters to spread", [&] { return voters_are_spread(cluster); });
 }
