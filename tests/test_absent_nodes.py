@@ -39,16 +39,26 @@ def settle(cluster: Cluster) -> None:
     wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
 
 
-def test_recover_starts_no_catalog_beside_silent_voters(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(7, "--units", 1, "--replicas", 5)
-    wait_until(lambda: len(voters(cluster)) == 5)
+@pytest.mark.parametrize(
+    ("flags", "count", "refusal"),
+    [
+        (["--replicas", 5], 5, "may be going on with the catalog by themselves"),
+        ([], 7, "only 3 of the 7 nodes answer"),
+    ],
+    ids=["five", "seven"],
+)
+def test_recover_starts_no_catalog_beside_silent_voters(
+    make_cluster: MakeCluster, flags: list[object], count: int, refusal: str
+) -> None:
+    cluster = make_cluster(7, "--units", 1, *flags)
+    wait_until(lambda: len(voters(cluster)) == count)
     write(cluster, "stream", 1)
-    pids = [cluster.node(node)["pid"] for node in voters(cluster)[:3]]
+    pids = [cluster.node(node)["pid"] for node in voters(cluster)[: count // 2 + 1]]
     for pid in pids:
         kill(pid)
     wait_until(lambda: not any(node["state"] == "serving" for node in cluster.status()["nodes"]))
     refused = cluster.run("recover", "--yes", "--timeout_s", 20, check=False)
-    assert "may be going on with the catalog by themselves" in refused.stderr
+    assert refusal in refused.stderr
     cluster.up("--units", 1)
     check(cluster, "stream", 1)
 

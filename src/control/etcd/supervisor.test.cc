@@ -200,5 +200,15 @@ TEST_F(EtcdFaults, FiveOfSevenNodesVoteAndASpareReplacesOne) {
   EXPECT_EQ(voters(), kUsualVoters);
 }
 
+TEST_F(EtcdFaults, AllOfSevenNodesVoteWithoutReplicasAndOutlastThree) {
+  found(7);
+  ASSERT_TRUE(cluster_->wait_until([&](const ClusterStatus&) { return voters() == 7; }));
+  for (const NodeId node : {0, 1, 2}) cluster_->stop(node);
+  expect_recovery_of(3);
+  for (const NodeId node : {0, 1, 2}) cluster_->start(node);
+  expect_recovery_of(0);
+  EXPECT_EQ(voters(), 7);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -34,6 +34,12 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
   }
 }
 
+/// The stories of seven nodes again. With `replicas`, two of them don't vote.
+TEST_F(CatalogSimulation, KeepsEveryPromiseWithSpareVoters) {
+  for (uint64_t seed = 4; seed < setting("SEAMGRID_SEEDS", 30); seed += 6)
+    EXPECT_EQ(simulate(seed, Bug::kNone, /*replicas=*/5).violation, "") << "seed " << seed;
+}
+
 TEST_F(CatalogSimulation, RecoveryKeepsTheStreamsOfBothHistories) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 12); ++seed) {

@@ -28,7 +28,10 @@ struct Snapshot {
 
 class Story {
  public:
-  Story(uint64_t seed, NodeId nodes, Bug bug) : world_(seed, nodes, bug), next_node_(nodes) {}
+  Story(uint64_t seed, NodeId nodes, Bug bug, uint32_t replicas = 0)
+      : world_(seed, nodes, bug), next_node_(nodes) {
+    world_.file.replicas = replicas;
+  }
 
   void found() {
     if (dice_.percent(25)) {
@@ -533,10 +536,10 @@ void Story::recover() {
 
 }  // namespace
 
-Outcome simulate(uint64_t seed, Bug bug) {
+Outcome simulate(uint64_t seed, Bug bug, uint32_t replicas) {
   const NodeId nodes = std::array{3, 3, 5, 3, 7, 4}[seed % 6];
-  Story earlier(~seed, nodes, Bug::kNone);
-  Story story(seed, nodes, bug);
+  Story earlier(~seed, nodes, Bug::kNone, replicas);
+  Story story(seed, nodes, bug, replicas);
   try {
     earlier.found();
     story.borrow_foreign_disks(earlier);

@@ -12,7 +12,7 @@ struct Outcome {
 /// One story. Streams are opened and deleted throughout, while nodes crash, are cut off, return with old,
 /// empty, foreign or damaged disks, and are added and replaced. Then a majority must serve by itself, and
 /// then all. Some stories go on to lose a majority's disks, and recover.
-Outcome simulate(uint64_t seed, Bug bug = Bug::kNone);
+Outcome simulate(uint64_t seed, Bug bug = Bug::kNone, uint32_t replicas = 0);
 /// All nodes but one go on from a backup, and the two histories are then merged.
 Outcome simulate_fork(uint64_t seed);
 
