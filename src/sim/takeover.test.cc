@@ -60,11 +60,11 @@ struct Night {
 };
 
 struct GreyJob : testing::Test, Night {
-  /// The machine is well again.
-  void expect_a_return_that_nobody_feels(NodeId node) {
+  /// The machine is well again. Its probation comes on top of `within`, but for
+  /// tests/bugs/open/a_returning_machine_soon_gets_streams.py.
+  void expect_a_return_that_nobody_feels(NodeId node, Duration within) {
     takeovers = 0;
-    for (int second = 0; second < 25 && streams_on(node) < 2; ++second) EXPECT_LE(worst_lag_in(1s), kHolds);
-    EXPECT_LE(worst_lag_in(1s), kHolds);
+    EXPECT_LE(worst_lag_in(within + 1s * setting("SEAMGRID_PROBATION_S", 8)), kHolds);
     EXPECT_GE(streams_on(node), 2);
     EXPECT_EQ(slow_nodes(), std::set<NodeId>{});
     EXPECT_EQ(takeovers, 0);
@@ -77,13 +77,13 @@ TEST_F(GreyJob, AKillCostsLittleAndTheReturnNothing) {
   EXPECT_EQ(takeovers, kStreams / 5);
   for (const NodeId node : {0, 1, 3, 4}) EXPECT_LE(streams_on(node), 4);
   cluster.server(2).start();
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 6s);
 }
 
 TEST_F(GreyJob, SoDoesAGeneratorsCrash) {
   job.crash_generator(2);
   EXPECT_LE(worst_lag_in(1s), 300ms);
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 5s);
 }
 
 TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
@@ -91,19 +91,19 @@ TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
   EXPECT_LE(worst_lag_in(2s), 600ms);
   EXPECT_EQ(takeovers, 2 * kStreams / 5);
   for (const NodeId node : {2, 3}) cluster.server(node).start();
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 8s);
 }
 
 TEST_F(GreyJob, SoDoesAPause) {
   cluster.hold(2s, cluster.server(2).pause());
   EXPECT_LE(worst_lag_in(1900ms), 600ms);
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 12s);
 }
 
 TEST_F(GreyJob, SoDoesASilentCut) {
   cluster.hold(2s, cluster.server(2).cut_off());
   EXPECT_LE(worst_lag_in(1900ms), 600ms);
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 12s);
 }
 
 TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
@@ -115,7 +115,7 @@ TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
   EXPECT_EQ(hand_overs, 0);
   EXPECT_EQ(slow_nodes(), std::set<NodeId>{2});
   fault.reset();
-  expect_a_return_that_nobody_feels(2);
+  expect_a_return_that_nobody_feels(2, 6s);
 }
 
 /// As a virtual machine does whose host is busy.
