@@ -292,3 +292,31 @@ Models that wrote none of the changes read each changed test, as they tested the
 
 Two bugs' own scripts still fail, since they accept no refusal. `long_runs_of_splitting_starve_no_other_user` passes the new limit of a million detectors, and passes with 700 rounds for its 1,000.
 `soft_input_chooses_between_parallel_edges` is a known issue.
+
+## Tests that were loosened before c689fd7a
+
+A model that wrote none of the code read each commit against the tests at d2bb4003, and ran what it restored, without sanitizers.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `Splitting.*` (ff0f533b, 4503f2cc) | **Looser.** Five skipped the thread sanitizer, and no other there split under another rule than the default. A hang had 25 minutes, from 5. | It has 5 again. The long tests are cut into cases, with the same inputs and bounds. Two cases still skip that sanitizer: the exact sum under `ensemble`, and the short quiet code. `*.ThreadsShareThePlan*` plan the same points there, and make four runs on two threads. |
+| `full-disk:3`, `full-disk-and-freed` (9b7787b3, 8fc9349a) | The first check was **wrong**, since a node frees room and then rightly saves. Wiping the healthy disks is stricter on what is saved. But it is **narrower**: a frozen disk fails no write, so nothing forbade an answer after `ENOSPC` in a cluster that isn't restarted. | The faults stay. `test_full_majority.py` fails every write of three or five journals. Nothing may be acknowledged or corrected, and then all must be right without a restart. It passes, with one stream and no other load. |
+| `GreyJob.*` (be8e7edf, 8c8b6761) | **Looser.** The first step, to 20 s, came with no change of policy. | **All six first limits fail**, which is [a known issue](bug-a_returning_machine_soon_gets_streams.md). The tests allow those plus the manual's 8 s, so 13 to 20 s. |
+| `FiveMachines.GiveOneThat…` (8c8b6761, 437f062a) | As strict. Their times are the same multiples of the probation as at first, with the same 10 s after it, and the same counts. | Unchanged. `GreyJob.*` now hold the probation to a number. |
+| The fixture `FiveMachines` (32ee05be) | As strict on the result. It settles for 20 s, from 10, since that commit made a stream rest for 5 s after the start and after each move. | Unchanged. |
+| `Racks.ALostOneIsMadeGood`, `Racks.OneRestartGivesThem…` (eac27563) | **Looser.** Nothing bounded the calm lag. | Both limits hold: 150 ms, and the calm lag plus 50 ms. |
+| `KernelTest.*` under `ensemble` (7fd90cee) | **Looser.** Five compared 2.5 to 5.5 times fewer windows, and two no longer any. | All seven are as they first were, and pass. |
+| The stories' faults (be8e7edf, 7e170f01) | **Thinner.** The older faults kept 20 of 23 passing draws, but only 60% of lasting harms, and 36% of pairs of those, before lost racks. | `MoreStories` adds seeds 24 to 95, so each older fault is expected at least as often as before. They pass. The old stories themselves can't be told, since any change of the nodes' timing changes the draws. |
+| `a_wiped_machine_of_the_second_release_swaps_no_member` (0f9c2f35) | **Looser.** Its successor never runs `--yes`, reads no shot, and has no disk of 0.2.0. | The script is in `tests/bugs/fixed`, unchanged, and passes. |
+
+## When seven nodes came to vote
+
+The same model read d2bb4003.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `FiveOfSevenNodesVoteAndASpareReplacesOne` | As strict: spares now need `replicas`. It **lost** seven real members without that. | `AllOfSevenNodesVoteWithoutReplicasAndOutlastThree` has them. |
+| `test_recover_starts_no_catalog_beside_silent_voters` | As strict, and it **lost** the same case. | It also runs with four of seven voters dead. `recover` then refuses for want of a majority. |
+| `a_stream_opens_while_three_of_seven_are_down` | As strict. Waiting for exactly five voters asserted the bug's cause, and the fault and checks are the same. Its control now kills only one node, which no longer matters. | Unchanged. |
+| `Stories.*` | **Looser, by accident.** They lose racks only if a majority of `kMaxVoters` is left, which went from three nodes to eight. | They go by `kUsualVoters`. |
+| `CatalogSimulation.KeepsEveryPromise` | **Narrower, by accident.** Its stories of seven nodes no longer had spare voters. | `KeepsEveryPromiseWithSpareVoters` tells those seeds with `replicas` too. |

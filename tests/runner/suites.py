@@ -23,7 +23,7 @@ GIVE_WAY = ["nice", "-n", "19"]
 # Or each process that imports NumPy and SciPy spins two threads for every core, 8 s of CPU on 32.
 ONE_BLAS_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
 STARTS_CLUSTERS = {"make_cluster", "bug_script"}
-# These take minutes under the thread sanitizer. `*.ThreadsShareThePlan*` run the same points on threads there.
+# These take minutes under the thread sanitizer. `*.ThreadsShareThePlan*` run the same points there.
 LONG_AND_COVERED = "SplittingByRule.GivesTheExactSum*/ensemble:Splitting.FindsAShortQuietCode*"
 
 
