@@ -1,6 +1,7 @@
-// Preloaded into a node, this gives its journal two faults, each while a file exists in the working
+// Preloaded into a node, this gives its journal three faults, each while a file exists in the working
 // directory. With `bad_block`, the block at the offset in that file can't be read in the segment named after
 // it. With `disk_size`, the journal's files can't grow past that many bytes in all.
+// With `no_room`, none of its writes finds room.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -57,6 +58,10 @@ ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
 }
 
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  if (access("no_room", F_OK) == 0 && has_in_path(fd, "/journal/")) {
+    errno = ENOSPC;
+    return -1;
+  }
   return lacks_room(fd, offset + (off_t)size) ? -1 : syscall(SYS_pwrite64, fd, bytes, size, offset);
 }
 

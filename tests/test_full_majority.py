@@ -16,7 +16,7 @@ from test_node_disks import CIRCUIT, SHOTS, TIMEOUT, all_serve
 def test_it_acknowledges_and_corrects_nothing_until_it_has_room(
     make_cluster: Callable[..., Cluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, count: int
 ) -> None:
-    library, source = tmp_path / "no_room.so", Path(__file__).with_name("no_room.c")
+    library, source = tmp_path / "disk.so", Path(__file__).with_name("bad_disk.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
     cluster = make_cluster(5, "--units", 1)
