@@ -1,9 +1,12 @@
-# Postselection hides uncorrected shots
+# Postselection hid uncorrected shots
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to results.
+**Found by** a model that wrote none of the code, testing the fixes to results. The first `collect` raised. The second returned no errors, and 51% discards for 42%.
 
-The first `collect` raises. The second returns no errors, and 51% discards for 42%.
+**Cause.** The check of a `decoder_dem` skipped errors that fire a postselected detector, though several can cancel there. It also missed errors that always happen.
 
-**Cause, as read.** The check of a `decoder_dem` skips errors that fire a postselected detector, though two can cancel there.
+**Fix.** A shot can be corrected if each component without a boundary has an even number of defects. That and postselection are both linear, so Gaussian elimination decides it for all sets of errors.
+Errors that fire a herald of their own group are left out, since nothing can cancel that. Failing at the first uncorrected shot would have been simpler, but a rare one would pass on a second try.
 
-**Test.** `tests/bugs/open/postselection_hides_no_uncorrected_shots.py`.
+**Tests.** The last three of `test_decoder_dem.py`, the first against brute force.
+
+**Cost.** Other cases of one channel are taken to be able to happen together, so a model can be refused that only just suffices. An edge for each detector mends that.

@@ -1,5 +1,6 @@
 """An error model for the decoder is refused if it can't correct the circuit's errors."""
 
+import random
 from pathlib import Path
 
 import pytest
@@ -34,3 +35,34 @@ def test_its_edges_must_cancel_each_error_that_is_kept(
     sweep = Sweep(tmp_path, entry | ({"postselected_detectors": postselected} if postselected else {}))
     done = seamgrid("sweep", sweep.workload, "--check", check=is_taken)
     assert ("has no edges" not in done.stderr) == is_taken
+
+
+def takes(folder: Path, noise: str, detectors: int, edges: list[str], postselected: list[int]) -> bool:
+    """Each result is a detector: any heralds, and then five qubits."""
+    lines = [noise, "M 0 1 2 3 4", *(f"DETECTOR rec[{i - detectors}]" for i in range(detectors))]
+    (folder / "c.stim").write_text("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]))
+    lines = [*(f"error(0.1) {edge}" for edge in edges), f"detector D{detectors - 1}", "logical_observable L0"]
+    (folder / "m.dem").write_text("\n".join(lines))
+    entry = {"circuit": "c.stim", "decoder_dem": "m.dem", "postselected_detectors": postselected}
+    done = seamgrid("sweep", Sweep(folder, entry | {"max_shots": 1}).workload, "--check", check=False)
+    assert not done.returncode or "has no edges" in done.stderr, done.stderr
+    return not done.returncode
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_errors_that_cancel_on_postselected_detectors_need_edges_too(tmp_path: Path, seed: int) -> None:
+    draw = random.Random(seed)
+    errors = [draw.randrange(1, 8) | draw.randrange(4) << 3 for _ in range(3 + seed % 2)]
+    syndromes = {0}
+    for error in errors:
+        syndromes |= {syndrome ^ error for syndrome in syndromes}
+    noise = "\n".join("E(0.1) " + " ".join(f"X{i}" for i in range(5) if error >> i & 1) for error in errors)
+    assert takes(tmp_path, noise, 5, ["D3 D4"], [0, 1, 2]) == syndromes.isdisjoint({8, 16})
+
+
+def test_errors_with_a_postselected_herald_need_none(tmp_path: Path) -> None:
+    assert takes(tmp_path, "HERALDED_ERASE(0.1) 0\nX_ERROR(0.1) 4", 6, ["D5 L0"], [0])
+
+
+def test_an_error_that_always_happens_needs_an_edge(tmp_path: Path) -> None:
+    assert not takes(tmp_path, "X_ERROR(1) 1\nX_ERROR(0.1) 4", 5, ["D4 L0"], [0])

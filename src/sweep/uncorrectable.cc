@@ -1,5 +1,7 @@
 #include "sweep/uncorrectable.h"
 
+#include <algorithm>
+
 #include "base/disjoint_sets.h"
 #include "model/dem/observable_sets.h"
 #include "sweep/splitting/mechanisms.h"
@@ -31,31 +33,101 @@ DisjointSets components_of(const Model& model, Round length) {
   return components;
 }
 
+/// Sorted: the postselected detectors that some errors flip, by their places in that list, and then the
+/// components without a boundary in which they leave an odd number of defects.
+using Parities = std::vector<uint32_t>;
+
+class ErrorParities {
+ public:
+  /// Errors with the same one exclude each other.
+  using Group = uint64_t;
+
+  ErrorParities(const Device& device, std::span<const uint64_t> postselected)
+      : device_(device),
+        postselected_(postselected),
+        length_(telling_length(device, postselected)),
+        components_(components_of(device.model, length_)),
+        boundary_(components_.root(device.model.first_detector(length_, length_))),
+        by_table_(device.noise.begin(), device.noise.end()) {}
+
+  /// The errors of a shot without faults count as one.
+  template <class Test>
+  bool all_of(const Test& test) {
+    Parities usual;
+    Parities parities;
+    Group independent = Group{1} << 63;
+    for (Round round = 0; round < length_; ++round) {
+      const splitting::Mechanisms& mechanisms =
+          by_table_[&device_.noise_of(round, length_) - device_.noise.data()];
+      const uint32_t first = device_.model.first_detector(round, length_);
+      for (const auto& mechanism : mechanisms.usual) add(first, mechanisms.targets_of(mechanism), usual);
+      for (const auto& mechanism : mechanisms.all) {
+        parities.clear();
+        add(first, mechanisms.targets_of(mechanism), parities);
+        cancel_pairs(parities);
+        if (!test(parities, mechanism.group != 0 ? round << 32 | mechanism.group : ++independent))
+          return false;
+      }
+    }
+    cancel_pairs(usual);
+    return test(usual, ++independent);
+  }
+
+ private:
+  void add(uint32_t first, std::span<const uint32_t> targets, Parities& parities) {
+    for (const uint32_t target : targets) {
+      const auto place = std::ranges::lower_bound(postselected_, first + target);
+      if (place != postselected_.end() && *place == first + target) {
+        parities.push_back(place - postselected_.begin());
+      } else if (const uint32_t root = components_.root(first + target); root != boundary_) {
+        parities.push_back(postselected_.size() + root);
+      }
+    }
+  }
+
+  const Device& device_;
+  std::span<const uint64_t> postselected_;
+  Round length_;
+  DisjointSets components_;
+  uint32_t boundary_;
+  std::vector<splitting::Mechanisms> by_table_;
+};
+
 }  // namespace
 
 bool corrects_all_errors(const Device& device, std::span<const uint64_t> postselected) {
-  const Model& model = device.model;
-  const Round length = telling_length(device, postselected);
-  DisjointSets components = components_of(model, length);
-  const uint32_t boundary = components.root(model.first_detector(length, length));
-  const std::vector<splitting::Mechanisms> by_table(device.noise.begin(), device.noise.end());
-  std::vector<uint32_t> odd;
-  for (Round round = 0; round < length; ++round) {
-    const splitting::Mechanisms& mechanisms = by_table[&device.noise_of(round, length) - device.noise.data()];
-    const uint32_t first = model.first_detector(round, length);
-    for (const auto& mechanism : mechanisms.all) {
-      odd.clear();
-      for (const uint32_t target : mechanisms.targets_of(mechanism)) odd.push_back(first + target);
-      if (std::ranges::any_of(odd,
-                              [&](uint64_t each) { return std::ranges::binary_search(postselected, each); }))
-        continue;
-      for (uint32_t& detector : odd) detector = components.root(detector);
-      std::erase(odd, boundary);
-      cancel_pairs(odd);
-      if (!odd.empty()) return false;
+  using Group = ErrorParities::Group;
+  const auto is_component = [&](uint32_t parity) { return parity >= postselected.size(); };
+  ErrorParities errors(device, postselected);
+  if (errors.all_of(
+          [&](const Parities& parities, Group) { return std::ranges::none_of(parities, is_component); }))
+    return true;
+
+  // Nothing cancels a detector that only one group flips, such as a herald.
+  constexpr Group kSeveral = UINT64_MAX;
+  std::vector<Group> flipped_by(postselected.size());
+  errors.all_of([&](const Parities& parities, Group group) {
+    for (const uint32_t each : parities) {
+      if (!is_component(each))
+        flipped_by[each] = flipped_by[each] == 0 || flipped_by[each] == group ? group : kSeveral;
     }
-  }
-  return true;
+    return true;
+  });
+
+  // Gaussian elimination of the postselected detectors. The earliest goes first, so sums stay near one round.
+  std::vector<Parities> by_first(postselected.size());
+  return errors.all_of([&](Parities& sum, Group group) {
+    if (std::ranges::any_of(sum,
+                            [&](uint32_t each) { return !is_component(each) && flipped_by[each] == group; }))
+      return true;
+    while (!sum.empty() && !is_component(sum[0])) {
+      Parities& known = by_first[sum[0]];
+      if (known.empty()) known = sum;
+      sum.insert(sum.end(), known.begin(), known.end());
+      cancel_pairs(sum);
+    }
+    return sum.empty();
+  });
 }
 
 }  // namespace seamgrid
