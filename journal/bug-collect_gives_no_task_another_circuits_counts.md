@@ -11,7 +11,7 @@ with 5,410 and 69 errors, both under its own metadata. `estimate` and an extende
 nothing else. No two entries share a point: a task that is given twice gets a second name, since two results with the same shots would be added up by
 sinter.
 
-**Tried or weighed, and dropped:** A file's name still turns into a hash when a namesake joins the same call, so that task's count starts afresh.
+**Tried or weighed, and dropped:** A file's name still turns into a hash when a namesake joins the same call, unless [it has one in `out`](bug-a_task_keeps_its_count_as_namesakes_come_and_go.md).
 Always hashing would end that, but would orphan every stored point of a file, and break the promise that a seed gives the command line's counts.
 
 **Test:** `tests/test_collect_identity.py`: `test_a_namesake_*`, and `test_results_depend_on_no_order_name_or_earlier_call`, which checks random calls

@@ -4,6 +4,7 @@ import math
 import os
 import random
 import signal
+import subprocess
 import sys
 import types
 from pathlib import Path
@@ -15,6 +16,7 @@ import sinter
 import stim
 
 import seamgrid
+from harness import children, is_running, kill, release, wait_until
 from harness import seamgrid as command
 from seamgrid._merge import read_points
 from seamgrid.sinter import SinterDecoder, decoders
@@ -90,6 +92,74 @@ def test_a_namesake_in_the_directory_is_no_tasks_result(tmp_path: Path) -> None:
         (estimate,) = seamgrid.estimate(tasks, max_relative_error=0.1, seed=1, out=tmp_path / "out")
         assert estimate.per_shot
         assert estimate.per_shot.value == pytest.approx(exact(p), rel=0.5)
+
+
+@pytest.mark.parametrize(
+    "calls", [[[0], [1], [0, 1], [1, 0], [1]], [[0, 1], [0], [1]], [[0], [1, 0], [1]]], ids=str
+)
+def test_a_task_keeps_its_count_as_namesakes_come_and_go(tmp_path: Path, calls: list[list[int]]) -> None:
+    tasks = [on_file(tmp_path, p, json_metadata={"d": 3}) for p in (0.1, 0.2)]
+    first: dict[int, sinter.TaskStats] = {}
+    for call in calls:
+        rows = seamgrid.collect([tasks[i] for i in call], max_shots=1000, out=tmp_path / "out")
+        assert rows == [first.setdefault(i, row) for i, row in zip(call, rows, strict=True)]
+    command("explain", tmp_path / "out", "--point", first[0].strong_id)
+
+
+@pytest.mark.parametrize(("before", "after"), [(1, 2), (2, 1)])
+def test_so_does_a_task_that_the_fourth_release_counted(tmp_path: Path, before: int, after: int) -> None:
+    tasks = [on_file(tmp_path, p, json_metadata={"d": 3}) for p in (0.1, 0.2)]
+    code = (
+        "import seamgrid, sinter, sys; tasks = [sinter.Task(circuit_path=p, json_metadata={'d': 3}) "
+        "for p in sys.argv[1:]]; seamgrid.collect(tasks, max_shots=1000, out='out')"
+    )
+    environment = {key: value for key, value in os.environ.items() if key != "SEAMGRID_PYTHON"}
+    words = [
+        release("c689fd7a") / ".venv/bin/python",
+        "-c",
+        code,
+        *(task.circuit_path for task in tasks[:before]),
+    ]
+    subprocess.run(words, cwd=tmp_path, env=environment, check=True)
+    assert seamgrid.collect(tasks[:after], max_shots=10, out=tmp_path / "out")[0].shots == 1000
+
+
+@pytest.mark.parametrize("name", ["tasks.toml", "alone.toml", "results"])
+def test_a_circuit_may_have_any_name(tmp_path: Path, name: str) -> None:
+    rows = seamgrid.collect([on_file(tmp_path, 0.1, name)], decoders=["plain", "vacuous"], max_shots=100)
+    assert [row.shots for row in rows] == [100, 100]
+
+
+@pytest.mark.parametrize(
+    "metadata", [{"a": "x" * 70_000, "b": "y" * 70_000}, {"seconds_left": "few"}], ids=["long", "key"]
+)
+def test_no_metadata_costs_a_sweep_its_counts(metadata: dict[str, str]) -> None:
+    (row,) = seamgrid.collect([sinter.Task(circuit=vote(0.1), json_metadata=metadata)], max_shots=100)
+    assert (row.shots, row.json_metadata) == (100, metadata)
+
+
+def test_a_channel_may_sum_to_one() -> None:
+    circuit = stim.Circuit()
+    circuit.append("PAULI_CHANNEL_2", [3, 4], [1 / 15] * 15)
+    assert seamgrid.collect([sinter.Task(circuit=circuit + vote(0.1))], max_shots=100)[0].shots == 100
+
+
+def test_a_sweep_whose_counts_nobody_can_get_ends(tmp_path: Path) -> None:
+    code = (
+        "import seamgrid, sinter, sys; seamgrid.collect([sinter.Task(circuit_path=sys.argv[1])], seconds=900)"
+    )
+    words = [sys.executable, "-c", code, on_file(tmp_path, 0.1).circuit_path]
+    with subprocess.Popen(words, env=os.environ | {"TMPDIR": str(tmp_path)}) as caller:
+        try:
+            wait_until(lambda: list(tmp_path.glob("*/results/stats.csv")))
+            (sweep,) = children(caller.pid)
+        finally:
+            caller.terminate()
+    try:
+        wait_until(lambda: not is_running(sweep))
+    finally:
+        if is_running(sweep):
+            kill(sweep)
 
 
 def test_a_namesake_that_extends_a_job_is_no_tasks_result(tmp_path: Path, cluster_file: Path) -> None:

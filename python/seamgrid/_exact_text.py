@@ -1,11 +1,16 @@
 """Stim prints a circuit's probabilities to six digits. This prints them whole."""
 
+from contextlib import suppress
+
 import stim
 
 
 def exact_text(circuit: stim.Circuit) -> str:
     text = str(circuit)
-    return text if stim.Circuit(text) == circuit else "\n".join(map(_line, circuit.without_tags()))
+    with suppress(ValueError):  # Rounding may lift a channel's sum over 1.
+        if stim.Circuit(text) == circuit:
+            return text
+    return "\n".join(map(_line, circuit.without_tags()))
 
 
 def _line(step: stim.CircuitInstruction | stim.CircuitRepeatBlock) -> str:

@@ -5,8 +5,10 @@ import json
 import os
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,7 @@ from numpy.typing import NDArray
 from seamgrid import _core
 from seamgrid._core import DEFAULT_RULE, RULE_VERSION, RULES, Error
 from seamgrid._exact_text import exact_text
+from seamgrid._kept_tasks import WORKLOAD, KeptTasks
 from seamgrid._program import run_program
 
 # Tasks, or a workload's file.
@@ -94,11 +97,11 @@ def _plain(value: object) -> object:
 
 def _labels(metadata: object) -> dict[str, Any]:
     """The part of a task's metadata that a sweep's files can show."""
-    labels = {}
+    labels: dict[str, Any] = {}
     for key, value in metadata.items() if isinstance(metadata, dict) else ():
         try:
             _toml(value)
-            _core.check_metadata(json.dumps({key: value}))
+            _core.check_metadata(json.dumps(labels | {key: value}))
         except (ValueError, Error):
             continue
         if key != "rounds" or (type(value) is int and value > 0):
@@ -155,7 +158,7 @@ class _Experiment:
             json.dumps(task.json_metadata, sort_keys=True, default=_plain),
         )
 
-    @property
+    @cached_property
     def own_name(self) -> str:
         """Stored points go by it, and so by the names of this class and its fields."""
         return hashlib.sha256(repr(self).encode()).hexdigest()[:16] + ".stim"
@@ -185,6 +188,16 @@ def _rules_and_limits(
         yield entry | {"rule": rules[0], "compare_with": rules[1:] or None}
 
 
+def _names_for(experiment: _Experiment, earlier: Container[str], *, has_namesake: bool) -> Iterator[str]:
+    """Those that the results may give its file, the best first. A point's id and noise depend on it."""
+    names = [experiment.own_name]
+    if experiment.name and experiment.name.isprintable() and (experiment.name in earlier or not has_namesake):
+        names.insert(has_namesake, experiment.name)
+    yield from sorted(names, key=lambda name: name not in earlier)
+    # A task that is given again gets shots of its own, so that the results can be added up.
+    yield from (f"{repeat}-{experiment.own_name}" for repeat in count(1))
+
+
 def _check_that_it_stops(entry: dict[str, Any], origin: str) -> None:
     counts = [] if entry.get("estimator") == "splitting" else ["max_shots", "max_errors"]
     rules = [*counts, "max_relative_error"]
@@ -203,9 +216,14 @@ def listed(work: Work) -> list[sinter.Task] | Path:
 
 
 def write_workload(
-    work: Work, folder: Path, decoders: Iterable[str] | None, seconds: float | None, **keys: Any
+    work: Work,
+    folder: Path,
+    decoders: Iterable[str] | None,
+    seconds: float | None,
+    out: Path | None = None,
+    **keys: Any,
 ) -> Workload:
-    """`keys` are those of a workload's entry, or None."""
+    """`keys` are those of a workload's entry, or None. Tasks that `out` has counted keep their points."""
     names = names_in(decoders)
     tasks = listed(work)
     if isinstance(tasks, Path):
@@ -216,10 +234,13 @@ def write_workload(
         raise Error("there are no tasks")
     experiments = [_Experiment.of(task) for task in tasks]
     uses = Counter(experiment.name for experiment in set(experiments))
-    workload = Workload(folder / "tasks.toml", [])
-    repeats = Counter[tuple[_Experiment, str]]()
+    workload = Workload(folder / WORKLOAD, [])
+    kept = KeptTasks(out)
+    taken: set[object] = set()
     for place, (task, experiment) in enumerate(zip(tasks, experiments, strict=True)):
         origin = f"tasks[{place}]"
+        workload.origins[experiment.own_name] = origin
+        (folder / experiment.own_name).write_bytes(experiment.circuit)
         dem = None
         if experiment.dem is not None:
             dem = f"{experiment.own_name}.dem"
@@ -228,22 +249,19 @@ def write_workload(
         for table in _rules_and_limits(task, experiment, names, keys):
             if seconds is None:
                 _check_that_it_stops(table, origin)
-            # A point's noise depends on its file's name, so a file keeps that which a workload gives it.
-            is_named = experiment.name and experiment.name.isprintable() and uses[experiment.name] == 1
-            name = experiment.name if is_named else experiment.own_name
-            # A task that is given again gets shots of its own, so that the results can be added up.
-            if repeat := repeats[experiment, table["rule"]]:
-                name = f"{repeat}-{experiment.own_name}"
-            repeats[experiment, table["rule"]] += 1
-            workload.origins[name] = origin
-            (folder / name).write_bytes(experiment.circuit)
             source = {
-                "circuit": name,
+                "circuit": experiment.own_name,
                 "metadata": _labels(json.loads(experiment.metadata)),
                 "postselected_detectors": list(experiment.detectors) or None,
                 "postselected_observables": list(experiment.observables) or None,
                 "decoder_dem": dem,
             }
+            points = kept.points_of(table | source, folder)
+            for name in _names_for(experiment, points, has_namesake=uses[experiment.name] > 1):
+                if (point := points.get(name, (experiment, table["rule"], name))) not in taken:
+                    break
+            taken.add(point)
+            source["file_label"] = None if name == experiment.own_name else name
             workload.entries.append(Entry(origin, experiment, task.decoder, table | source))
     tables = [entry.table for entry in workload.entries if entry.is_run]
     workload.file.write_text("\n".join(tables) + "\n", encoding="utf-8")

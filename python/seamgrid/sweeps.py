@@ -153,9 +153,10 @@ def _kept_in(out: Path, workload: Workload) -> Workload:
     return replace(workload, file=folder / workload.file.name)
 
 
-def _sweep(workload: Workload, out: Path, **options: Any) -> Any:
+def _sweep(workload: Workload, out: Path, *, is_kept: bool, **options: Any) -> Any:
     """Returns the report."""
     interrupts: list[None] = []
+    options |= {"plots": is_kept, "parent": None if is_kept else os.getpid()}
     workload.run("sweep", out=out, on_interrupt=lambda: interrupts.append(None), **options)
     report = json.loads((out / "report.json").read_bytes())
     if report["interrupted"] or interrupts:
@@ -199,7 +200,7 @@ def collect(
         raise Error(f"`out` can't keep the counts of {min(others)}; leave one of the two out")
     keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
     with _written(
-        tasks, decoders=[name for name in names if name not in others], seconds=seconds, **keys
+        tasks, decoders=[name for name in names if name not in others], seconds=seconds, out=out, **keys
     ) as (
         workload,
         spare,
@@ -213,7 +214,7 @@ def collect(
             workload if out is None else _kept_in(results, workload),
             results,
             save_failures=save_failures,
-            plots=out is not None,
+            is_kept=out is not None,
             seconds=seconds,
             seed=seed,
             print_progress=print_progress,
@@ -243,12 +244,12 @@ def estimate(
     """As `collect`, but by splitting (docs/splitting.md), for rates that are too low to count."""
     estimator = None if isinstance(tasks, str | os.PathLike) else "splitting"
     keys = {"estimator": estimator, "max_relative_error": max_relative_error, "decoders": decoders}
-    with _written(tasks, seconds=seconds, **keys) as (workload, spare):
+    with _written(tasks, seconds=seconds, out=out, **keys) as (workload, spare):
         results = spare if out is None else Path(out)
         report = _sweep(
             workload if out is None else _kept_in(results, workload),
             results,
-            plots=out is not None,
+            is_kept=out is not None,
             seconds=seconds,
             seed=seed,
             print_progress=print_progress,

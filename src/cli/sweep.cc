@@ -1,6 +1,7 @@
 #include "sweep/sweep.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -71,6 +72,7 @@ struct Arguments {
   SweepOptions sweep;
   bool check = false;
   bool detach = false;
+  pid_t parent = 0;
 };
 
 int run(Arguments& arguments) try {
@@ -80,6 +82,8 @@ int run(Arguments& arguments) try {
     return 0;
   }
   if (sweep.out.empty()) throw Error("say where the results go with --out DIR, or only --check the workload");
+  if (arguments.parent != 0 && (prctl(PR_SET_PDEATHSIG, SIGTERM) != 0 || getppid() != arguments.parent))
+    throw Error("the process that started this sweep has ended");
   // A closed terminal stops nothing, not the Python that builds the models either.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
@@ -105,6 +109,7 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
   app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
   app.add_flag("--plots", sweep.plots, "--plots=false leaves out the plots and fits");
+  app.add_option("--parent", arguments->parent, "Stops when this process, which started it, ends")->group("");
   add_failure_flags(app, sweep.failures);
   app.footer(kExamples);
   return [arguments] { return run(*arguments); };

@@ -233,6 +233,7 @@ void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table
       entry.source =
           StimFile{is_circuit ? StimFile::Kind::kCircuit : StimFile::Kind::kDem, path, decoder_dem};
       entry.file_label = path.lexically_normal().lexically_proximate(folder.lexically_normal());
+      if (const auto label = table.find("file_label")) entry.file_label = label->text();
       nlohmann::json metadata = read_metadata(table, path);
       entry.stated_rounds = take_stated_rounds(table, metadata);
       entry.metadata = metadata.dump();
@@ -325,6 +326,7 @@ std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder
   if (table.find("circuit") || table.find("dem")) {
     multiply_by_files(entries, table, folder);
   } else {
+    if (const auto label = table.find("file_label")) label->fail("needs a `circuit` or a `dem`");
     multiply_by_circuits(entries, table);
   }
   if (const auto rules = table.find("rule")) {
@@ -388,6 +390,7 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "estimator",
                                          "max_relative_error",
                                          "decoder_dem",
+                                         "file_label",
                                          "postselected_detectors",
                                          "postselected_observables",
                                          "low_latency",

@@ -179,7 +179,7 @@ std::string points_table(const Json& points) {
                            count_cell(point, "errors"), rate_cell(point, "shot"), rate_cell(point, "round")});
     row.push_back(versus_cell(point));
     const Json left = point.value("seconds_left", Json(0));
-    row.push_back(left.is_null() ? "unknown" : left == 0 ? "-" : short_time(left));
+    row.push_back(left.is_null() ? "unknown" : !left.is_number() || left == 0 ? "-" : short_time(left));
     if (superseded)
       notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
   }
