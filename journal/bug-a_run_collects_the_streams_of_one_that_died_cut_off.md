@@ -7,6 +7,6 @@
 **Fix.** A run notes which lock it held: its directory's inode and file system. Whoever holds that lock knows that the run is dead. Without that proof the connection still decides, now with a warning.
 The inode alone wouldn't do, since snapshots keep it, and some file systems have no locks. Timing connections out would drop clients that are only paused.
 
-**Cost.** A copy of a whole disk has the same lock. If it is taken in mid-run, and swept on the same cluster while the original goes on, it deletes the original's streams, and that run fails aloud.
+**Cost.** A copy of a whole disk had the same lock, [so it now covers the boot](bug-a_clone_spares_a_run_that_no_node_hears.md).
 
 **Test.** `KilledRun.ItsLockShowsItDeadThoughANodeStillListsIt`.

@@ -1,9 +1,11 @@
-# Appended rows of the same seed stop a point early
+# Appended rows of the same seed stopped a point early
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to results.
+**Found by** a model that wrote none of the code, testing the fixes to results. The sweep ended with 1,000 of 5,000 shots, and a warning.
 
-The sweep ended with 1,000 of 5,000 shots, and a warning. Counting appended rows towards a new point's stop caused it.
+**Cause.** Rows with the coming run's label counted towards the stop rules, and were left out at its first shot.
 
-**Cause, as read.** Rows with the coming run's label are counted, and then left out.
+**Fix.** A point that will draw shots plans without such rows. If they already meet its rules, it draws none, and they stay. Setting them aside at once would have lost those for nothing.
 
-**Test.** `tests/bugs/open/rows_of_the_same_seed_stop_no_new_point_early.py`.
+**Test.** `test_rows_with_the_coming_runs_noise_stop_no_point_early`.
+
+**Cost.** A sweep with a `seed` reads `stats.csv` once more.

@@ -71,5 +71,8 @@ its owner one `sinter combine`, where the other mistake cost a wrong interval. O
 A stripped or earlier copy of a sweep's rows may be appended beside its labelled ones. It is set aside if it has the shots, errors, discards and seconds of one run, or of all up to one
 (`Out.ABareCopyOfACountOfItsOwnIsSetAside`). That covers a copy of the sweep's own rows from between two runs. An independent bare row that agrees in all four is set aside too, with the warning.
 
-A copy from the middle of a run, or one that was combined with others' shots before it was stripped, still counts as others' shots, as it does in sinter. No rule can end that:
+The tallies also keep those four numbers for each save of a point's latest run, about a hundred in a night. So a copy from the middle of it is set aside too, and so is any such count summed with others' rows that the file has
+(`Out.ABareCopyFromMidRunIsSetAsideThoughOthersRowsAreInIt`). That costs about 3 KB for each point. Keeping every run's would add as much each night, to a file that is written every few seconds.
+
+A copy from the middle of an older run, or one that was combined with shots that the file lacks, still counts as others' shots, as it does in sinter (`tests/bugs/open/a_bare_row_with_unseen_shots_counts_ours_once.py`). No rule can end that:
 any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. Only refusing every bare row would do, and those are all that earlier releases wrote.

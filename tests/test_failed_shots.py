@@ -57,3 +57,28 @@ def test_the_next_run_finds_those_that_had_no_room(tmp_path: Path, keys: dict[st
     (sweep.out / "failed_shots").unlink()
     sweep.run(None, "--plots=false")
     assert failed(sweep) == failed(calm) != []
+
+
+def test_they_wait_for_a_run_that_has_their_point(tmp_path: Path) -> None:
+    calm, sweep = (sweep_in(tmp_path / name) for name in ("calm", "full"))
+    calm.run(None, *FLAGS)
+    sweep.out.mkdir()
+    (sweep.out / "failed_shots").touch()
+    assert sweep.start(None, *FLAGS).wait() == 1
+    (sweep.out / "failed_shots").unlink()
+    for keys in ({"rule": "plain"}, {"rule": "accurate"}, {}, {}):
+        sweep_in(tmp_path / "full", **keys).run(None, "--plots=false")
+    assert failed(sweep) == failed(calm) != []
+
+
+def test_shots_that_only_streams_can_count_are_found_again(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {"dem": "m.dem", "max_shots": 2}, seed=1)
+    flips = "".join(f"error(0.5) L{i}\n" for i in range(16))
+    step = "error(1e-5) D0 L0\nerror(1e-5) D0 D1\ndetector(0) D0\nshift_detectors(1) 1"
+    (tmp_path / "m.dem").write_text(f"{flips}repeat 4200000 {{\n{step}\n}}\nerror(1e-5) D0\ndetector(0) D0")
+    sweep.out.mkdir()
+    (sweep.out / "failed_shots").touch()
+    assert sweep.start(None, *FLAGS).wait() == 1
+    (sweep.out / "failed_shots").unlink()
+    sweep.run(None, "--plots=false")
+    assert len(failed(sweep)) == 2

@@ -98,9 +98,13 @@ def test_neither_resets_nor_the_detectors_order_change_a_circuits_rounds(
     [
         (error_model(repetition(reset=False)), {30: "taken", 15: "warned", 3: "refused"}),
         (error_model(repetition(order="check")), {30: "warned", 3: "warned", 90: "refused"}),
+        (
+            error_model(repetition(order="check", label="{round}, {check}")),
+            {30: "warned", 3: "warned", 90: "refused"},
+        ),
         (repetition(reset=False, label="{round}"), {30: "taken", 15: "warned"}),
     ],
-    ids=["dem", "dem by check", "only time"],
+    ids=["dem", "dem by check", "and time first", "only time"],
 )
 def test_no_wrong_number_passes_in_silence_where_less_is_known(
     tmp_path: Path, source: stim.Circuit | stim.DetectorErrorModel, verdicts: dict[int, str]

@@ -69,6 +69,8 @@ PreparedEntry entry_of(const std::string& id, const nlohmann::ordered_json& reco
       std::ranges::count(choose_paths(entries, /*has_cluster=*/false).logged, id, id_of) != 0)
     throw refusal();
   if (const auto entry = std::ranges::find(entries, id, id_of); entry != entries.end()) return *entry;
+  if (std::ranges::any_of(entries, [&](const PreparedEntry& each) { return each.point.replaces == id; }))
+    throw Error("an earlier release drew or decoded the point {:.16} otherwise; sweep again", id);
   throw Error("{} has no point {:.16}. If it or its files have changed, give the original with --workload",
               workload.string(), id);
 }

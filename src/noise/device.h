@@ -37,7 +37,8 @@ struct SourceFacts {
   std::vector<Axis> axes;  ///< As in `NoisyModel`.
   /// Of a circuit: the coordinates that rise as its measurements go on.
   std::optional<std::vector<uint32_t>> rising_axes;
-  SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes)
+  uint64_t measurement_repeats = 0;  ///< Of a circuit, or 0.
+  SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes, measurement_repeats)
 };
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.

@@ -34,6 +34,15 @@ struct RoundBounds {
   Round margin;
 };
 
+/// As in a stability experiment, or in a memory whose layers run along space.
+bool has_boundary_only_at_its_ends(const Model& model) {
+  const auto has_boundary = [&](Round round) {
+    return std::ranges::any_of(model.kind(round, model.source_length()).edges,
+                               [](const Edge& edge) { return edge.far == Far::kBoundary; });
+  };
+  return has_boundary(0) && !has_boundary(model.source_length() / 2);
+}
+
 /// The coordinates that may be time.
 std::vector<Axis> times_of(const Device& device) {
   const std::optional<std::vector<uint32_t>>& rising = device.facts.rising_axes;
@@ -53,13 +62,21 @@ std::vector<Axis> times_of(const Device& device) {
   std::vector times{*finest};
   if (rising || has_loop) return times;
   // A flat error model has no measurements to tell time by. It may be listed check by check, with time after
-  // space, as Stim has it.
-  std::copy_if(finest + 1, axes.end(), std::back_inserter(times),
-               [](const Axis& axis) { return axis.rises_alone && axis.check_spacing; });
+  // space, as Stim has it. Time may even come first, if the boundaries don't suit a memory otherwise.
+  const bool may_be_first = has_boundary_only_at_its_ends(device.model);
+  std::copy_if(may_be_first ? axes.begin() : finest, axes.end(), std::back_inserter(times),
+               [&](const Axis& axis) {
+                 return axis.index != finest->index && axis.rises_alone && axis.check_spacing;
+               });
   return times;
 }
 
 }  // namespace
+
+std::optional<Round> steps_in_time(const Device& device) {
+  const std::vector<Axis> times = times_of(device);
+  return times.size() == 1 ? std::optional(times[0].values - 1) : std::nullopt;
+}
 
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const Device& device) {
   if (!entry.stated_rounds) return std::nullopt;

@@ -10,4 +10,7 @@ namespace seamgrid {
 /// in doubt. journal/stated-rounds.md has the reasons for the bounds.
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const Device& device);
 
+/// The steps of its detectors' coordinate that is time, if just one may be.
+std::optional<Round> steps_in_time(const Device& device);
+
 }  // namespace seamgrid

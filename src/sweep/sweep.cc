@@ -18,6 +18,7 @@
 #include "sweep/results/progress_text.h"
 #include "sweep/results/report.h"
 #include "sweep/results/status_line.h"
+#include "sweep/stated_rounds.h"
 #include "sweep/sweep_cluster.h"
 
 namespace seamgrid {
@@ -43,6 +44,18 @@ void allow_for_twins(const Tallies& earlier, std::vector<PreparedEntry>& entries
   }
 }
 
+/// Others' rows with this run's noise are left out once it counts a shot of their point.
+void discount_repeated_noise(const OutDirectory& out, const RunIdentity& run,
+                             const std::vector<PreparedEntry>& entries, Tallies& tallies) {
+  std::map<std::string, Tally> repeated = out.rows_with(run);
+  for (const PreparedEntry& each : entries) {
+    Tally& tally = tallies.points.at(each.point.strong_id).tally;
+    const auto& [max_shots, max_errors] = each.entry.stop_rules;
+    if (tally.shots < max_shots.value_or(UINT64_MAX) && tally.errors < max_errors.value_or(UINT64_MAX))
+      tally = tally.since(std::exchange(repeated[each.point.strong_id], {}));
+  }
+}
+
 /// This run's streams are the last of the open ones.
 template <class State>
 void count_shots(const std::vector<State>& streams, Recorder& recorder) {
@@ -59,18 +72,22 @@ void forget_deleted(size_t unlogged, const std::vector<StreamOutcome>& streams, 
 }
 
 /// The run can do without it.
-void try_to_collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+bool try_to_collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
   try {
-    collect_leftovers(service, run, recorder);
+    const bool some_are_connected = collect_leftovers(service, run, recorder);
     recorder.save();
+    return some_are_connected;
   } catch (const std::exception& error) {
     spdlog::warn("streams that are left on the cluster must wait for a later run: {}", error.what());
+    return false;
   }
 }
 
 void warn_of_other_clusters(const Tallies& tallies, const RunIdentity& own) {
   for (const auto& [tag, run] : tallies.open_runs) {
-    if (run.identity.cluster == own.cluster) continue;
+    if (run.identity.cluster == own.cluster ||
+        std::ranges::count(tallies.open_streams, tag, &OpenStream::run) == 0)
+      continue;
     spdlog::warn(
         "an earlier run may have left streams on the cluster {}; their user's next run there deletes them",
         run.identity.cluster);
@@ -100,9 +117,13 @@ Json run_record(const Workload& workload, const RunOrigin& origin, const std::ve
   std::set<std::string> unlogged;
   for (const PreparedEntry& each : paths.unlogged) unlogged.insert(each.point.strong_id);
   Json listed = Json::array();
-  for (const PreparedEntry& each : entries)
-    listed.push_back(
-        {{"strong_id", each.point.strong_id}, {"unlogged", unlogged.contains(each.point.strong_id)}});
+  for (const PreparedEntry& each : entries) {
+    Json& entry = listed.emplace_back(
+        Json{{"strong_id", each.point.strong_id}, {"unlogged", unlogged.contains(each.point.strong_id)}});
+    if (!std::holds_alternative<StimFile>(each.entry.source)) continue;
+    if (const uint64_t repeats = each.device->facts.measurement_repeats) entry["repeats"] = repeats;
+    if (const std::optional<Round> steps = steps_in_time(*each.device)) entry["steps"] = *steps;
+  }
   return {{"name", workload.name},
           {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(origin.started))},
           {"seed", origin.seed},
@@ -178,8 +199,9 @@ bool run_sweep(const SweepOptions& options) {
       });
   Recorder recorder(out, std::move(earlier), entries);
   Tallies& tallies = recorder.tallies();
-  try_to_collect_leftovers(service, run, recorder);
+  const bool some_were_connected = try_to_collect_leftovers(service, run, recorder);
   warn_of_other_clusters(tallies, run);
+  if (workload.seed) discount_repeated_noise(out, run, entries, tallies);
   const OpenRun open_run{run, kGeneratorVersion, options.failures};
   UnloggedCount unlogged(paths.unlogged, open_run, recorder);
   const std::vector<NamedPlan> plans = plan_streams(paths.logged, open_run, workload.seconds, tallies);
@@ -237,6 +259,12 @@ bool run_sweep(const SweepOptions& options) {
   report.update(make_report(plans, outcome, tallies));
   unlogged.report(options.stop_requests() > 0, report);
   forget_deleted(saved_points, outcome.streams, tallies);
+  if (some_were_connected && is_sound(report) && options.stop_requests() < 2) {
+    RunIdentity later = run;
+    ++later.number;  // This one may have drawn shots in the place of theirs.
+    try_to_collect_leftovers(service, later, recorder);
+    report["points"] = points_json(tallies);
+  }
   std::string unsaved = try_to_save(recorder, out, report);
   if (is_sound(report) || !unsaved.empty()) cluster.discard_files();
   if (!unsaved.empty()) unsaved = try_to_save(recorder, out, report);  // The nodes may have filled the disk.

@@ -252,6 +252,10 @@ void Checker::tally_shots(const Findings& findings) {
   if (extent.at(extent.rounds).round_in_shot != 0) add_mistakes(ended);
   if (ended > 0) tally.seconds = to_seconds(findings.arrived - options_.run_start) - plan_.entry.start_s;
   plan_.point->errors += tally.errors - errors_before;
+  if (ended == 0 || options_.kept_failed_shots == 0) return;
+  const ShotSpan span{start_of(extent, 0).round, extent.first.shot, ended};
+  std::vector<ShotSpan>& spans = deliveries_.spans;
+  if (spans.empty() || !spans.back().extend(span, plan_.shot_length)) spans.push_back(span);
 }
 
 Deliveries Checker::deliveries() const {

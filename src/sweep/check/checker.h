@@ -6,6 +6,7 @@
 #include "sweep/check/examine.h"
 #include "sweep/check/histogram.h"
 #include "sweep/check/late_rounds.h"
+#include "sweep/check/shot_span.h"
 #include "sweep/check/tally.h"
 
 namespace seamgrid {
@@ -19,9 +20,10 @@ struct Deliveries {
   Round compared_with_reference = 0;
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;
+  std::vector<ShotSpan> spans;  ///< Where the tally's shots lie, if failed shots are kept. It isn't stored.
   SG_FIELDS(position, tally, delivered, wrong, compared_with_reference, defects, multi_unit_defects)
 
-  /// Adds all but the position.
+  /// Adds all but the position and the spans.
   Deliveries& operator+=(const Deliveries& other);
 };
 

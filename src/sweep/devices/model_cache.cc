@@ -18,6 +18,7 @@
 #include "noise/compile.h"
 #include "noise/generator.h"
 #include "noise/unmatched.h"
+#include "sweep/devices/measurement_repeats.h"
 #include "sweep/devices/rising_axes.h"
 #include "sweep/python.h"
 
@@ -172,7 +173,9 @@ Device mismatched_device(const StimFile& file, ByteView circuit) {
                                           model.observable_count());
     if (own != given) throw Error("it has {}, but {} has {}", own, file.decoder_dem.string(), given);
     Device device(model, compile_noise(noise, model));
-    device.facts = {.axes = compiled.axes, .rising_axes = rising_axes(text_of(circuit))};
+    device.facts = {.axes = compiled.axes,
+                    .rising_axes = rising_axes(text_of(circuit)),
+                    .measurement_repeats = measurement_repeats(text_of(circuit))};
     return device;
   } catch (const Error& error) {
     throw Error("{}: {}", file.path.string(), error.what());
@@ -269,6 +272,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
   const auto build = [&] {
     Device device = compile_device(describe_device(arguments, name, content), name);
     device.facts.rising_axes = rising_axes(text_of(content));
+    device.facts.measurement_repeats = measurement_repeats(text_of(content));
     return device;
   };
   return once(key, [&] {

@@ -19,8 +19,9 @@ struct ShotSource {
   std::shared_ptr<SharedGapGraph> gap_graph;  ///< Null unless the shots are counted by their gaps.
   Postselection postselection;
   std::vector<Rule> rivals;  ///< They decode the same shots.
+  Round sealed_off = 0;      ///< The rounds that seals cut from a stream's earlier shots.
 
-  Position start_of(uint64_t shot) const { return {shot * shot_length, shot, 0}; }
+  Position start_of(uint64_t shot) const { return {shot * shot_length - sealed_off, shot, 0}; }
 };
 
 struct ShotRange {

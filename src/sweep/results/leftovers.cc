@@ -19,7 +19,8 @@ struct Leftover {
 
 /// Finds the streams of ended runs that the cluster has, and sets `gone` for those that it surely hasn't.
 std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdentity& own,
-                                     const Tallies& tallies, std::vector<bool>& gone) {
+                                     const Tallies& tallies, std::vector<bool>& gone,
+                                     bool& some_are_connected) {
   std::map<std::string, StreamName> by_name;  // A run's tag makes its names unique across users.
   for (const StreamName& stream : survey.streams) by_name[stream.name] = stream;
   std::set<std::pair<std::string, std::string>> visible;  // Runs, each with a user as its streams name them.
@@ -36,8 +37,9 @@ std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdent
     // A node may list the connection of a machine that lost power for a quarter of an hour.
     const bool has_ended = is_own || (own.lock != 0 && run.lock == own.lock);
     if (!has_ended && survey.clients.contains(stream.run)) {
+      some_are_connected |= run.directory == own.directory;
       if (warned.insert(run.tag).second)
-        spdlog::warn("a node still has a connection from run {}, so its streams are left for a later run",
+        spdlog::warn("a node still has a connection from run {}, so its streams are left for now",
                      run.number);
       continue;
     }
@@ -74,7 +76,7 @@ void for_each_leftover(std::vector<Leftover>& leftovers, const std::function<voi
 
 }  // namespace
 
-void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+bool collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
   Tallies& tallies = recorder.tallies();
   std::vector<bool> gone;
   bool any_here = false;
@@ -84,7 +86,8 @@ void collect_leftovers(const StreamService& service, const RunIdentity& run, Rec
     any_here |= !cluster.empty() && cluster == run.cluster;
   }
   std::vector<Leftover> leftovers;
-  if (any_here) leftovers = find_leftovers(service.survey(), run, tallies, gone);
+  bool some_are_connected = false;
+  if (any_here) leftovers = find_leftovers(service.survey(), run, tallies, gone, some_are_connected);
   for_each_leftover(leftovers, [&](Leftover& leftover) {
     leftover.count = StreamCount::in(service.open_consumer(leftover.name, {})->saved());
   });
@@ -99,6 +102,7 @@ void collect_leftovers(const StreamService& service, const RunIdentity& run, Rec
   for_each_leftover(leftovers, [&](const Leftover& leftover) { service.delete_stream(leftover.name); });
   for (const Leftover& leftover : leftovers) gone[leftover.index] = true;
   tallies.forget(gone);
+  return some_are_connected;
 }
 
 }  // namespace seamgrid

@@ -12,7 +12,7 @@ namespace seamgrid {
 /// A run has ended if the caller holds the lock that it had; or else has its directory, and no node has a
 /// connection from it. A copy can't tell, since the run may only be cut off. So its streams are left alone,
 /// and stay in the tallies for a later run, and so do those that this user can't see, or that can't be read
-/// now.
-void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder);
+/// now. Returns whether it left any for a connection, which may be that of a machine that lost power.
+bool collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder);
 
 }  // namespace seamgrid

@@ -114,6 +114,53 @@ TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreFoundAgain) {
   EXPECT_EQ(saved_after(in_cursor), saved_after(count_of(2000)));
 }
 
+TEST_F(KilledRun, FailedShotsAreFoundAgainAcrossSealsByTheNextRunWithTheirPoint) {
+  const auto noisy = std::make_shared<const Device>(compile_noisy_model(
+      "repeat 9 {\nerror(0.1) D0 L0\nerror(0.2) D0\ndetector(0) D0\nshift_detectors(1) 1\n}", "noisy"));
+  const Round length = noisy->model.source_length();
+  ASSERT_GT(length, 1);
+  entries = {{{}, noisy, length, point_of({}, *noisy, "m")}};
+  const OpenRun run{{.tag = "killed"}, kGeneratorVersion, {.per_point = 10000}};
+  ShotSource source{noisy, kDefaultRule, length, run.identity.noise_key(entries[0].point.strong_id, 0)};
+  const KernelModel tables(noisy->model);
+  StreamCount count;
+  const auto add = [&](const ShotRange& range) {
+    const ShotSpan span{source.start_of(range.first).round, range.first, range.shots};
+    if (count.spans.empty() || !count.spans.back().extend(span, length)) count.spans.push_back(span);
+    for (const uint64_t shot : RangeDecoder(source, tables).decode(range).failed)
+      count.failed_shots.push_back(source.start_of(shot));
+    count.shots += range.shots;
+    count.errors = count.failed_shots.size();
+    return count;
+  };
+  const StreamCount saved = add({0, 100});
+  for (const uint64_t first : {100, 601, 1102}) {
+    add({first, 500});
+    ++source.sealed_off;
+  }
+  const auto saved_after = [&](const StreamCount& last, const std::vector<PreparedEntry>& next) {
+    const TemporaryDirectory folder;
+    OutDirectory results(folder.path());
+    Recorder first(results, {}, entries);
+    plan_streams(entries, run, {}, first.tallies());
+    first.count(first.tallies().open_streams[0], saved);
+    first.save();
+    Recorder second(results, results.read_tallies(), next);
+    second.count(second.tallies().open_streams[0], last);
+    second.save();
+    second.tallies().forget({true});
+    second.save();
+    for (int again = 0; again < 2; ++again) Recorder(results, results.read_tallies(), entries).save();
+    return read_file(run.failures.path_in(folder.path(), entries[0].point.strong_id, 1));
+  };
+  const StreamCount in_cursor = StreamCount::in(count.cursor_at({}));
+  ASSERT_GT(in_cursor.first_failed, 300);
+  const Bytes all = saved_after(count, entries);
+  EXPECT_EQ(std::ranges::count(all, '\n'), count.errors);
+  EXPECT_EQ(saved_after(in_cursor, entries), all);
+  EXPECT_EQ(saved_after(in_cursor, {}), all);
+}
+
 TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {
   entries[0].entry.stop_rules.max_shots = 1000;
   Recorder recorder = open();
@@ -243,6 +290,15 @@ TEST(StreamCount, TheLargestFitsInACursor) {
   const Cursor cursor = count.cursor_at({});
   EXPECT_LE(cursor.state.size(), kMaxCursorState);
   EXPECT_EQ(StreamCount::in(cursor).first_failed + StreamCount::in(cursor).failed_shots.size(), 1000);
+}
+
+TEST(StreamCount, AnyNumberOfSealsFitsInACursor) {
+  const StreamCount count{
+      {UINT64_MAX, UINT64_MAX, UINT64_MAX, 0.1, std::vector(kMaxCountedObservables, UINT64_MAX)},
+      std::vector(1000, Position{UINT64_MAX, UINT64_MAX, 0}),
+      0,
+      std::vector(1000, ShotSpan{UINT64_MAX, UINT64_MAX, UINT64_MAX})};
+  EXPECT_LE(count.cursor_at({}).state.size(), kMaxCursorState);
 }
 
 TEST(StreamCount, ReadsTheCursorsOfFormatVersion1) {

@@ -25,33 +25,41 @@ std::optional<Tally> tally_of(const std::vector<ShotLabel>& labels, const OwnSho
   if (!ends) return std::nullopt;
   Tally sum;
   for (const auto& [run, end] : *ends) {
-    const auto& [counted, listed] = own.at(run);
+    const auto& [counted, listed, once_listed] = own.at(run);
     if (end != listed.shots && end != counted.shots) return std::nullopt;
     sum += end == listed.shots ? listed : counted;
   }
   return sum;
 }
 
-/// Whether a row has the very counts of one of our runs, or of all up to one, with their seconds to the
-/// digits that sinter keeps. Independent shots hardly ever do.
-bool repeats_a_count(const Tally& row, const OwnShots& own) {
-  const auto repeats = [&](const Tally& ours) {
-    const double rounding = row.seconds < 1 ? 0.0011 : row.seconds < 10 ? 0.006 : 0.051;
-    return row.shots == ours.shots && row.errors == ours.errors && row.discards == ours.discards &&
-           row.seconds > 0 && std::abs(row.seconds - ours.seconds) <= rounding;
-  };
+/// What our rows of a point have said: each gain, each run up to a save, and all runs up to one.
+std::vector<Tally> listed_counts(const OwnShots& own) {
   std::multimap<uint32_t, const RunShots*> in_order;
   for (const auto& [label, shots] : own) in_order.emplace(RunIdentity::number_in(label), &shots);
+  std::vector<Tally> counts;
   Tally before;
-  for (const auto& [number, shots] : in_order) {
-    for (const Tally& tally : {shots->listed, shots->counted}) {
-      Tally sum = before;
-      sum += tally;
-      if (repeats(tally) || repeats(sum)) return true;
-    }
-    before += shots->counted;
+  for (const auto& [number, run] : in_order) {
+    Tally last;
+    const auto add = [&](const auto& saved) {
+      Tally count{saved.shots, saved.errors, saved.discards, saved.seconds};
+      counts.insert(counts.end(), {count, count.since(std::exchange(last, count))});
+      counts.push_back(count += before);
+    };
+    std::ranges::for_each(run->once_listed, add);
+    add(run->listed);
+    add(run->counted);
+    before += last;
   }
-  return false;
+  std::erase_if(counts, [](const Tally& count) { return count.shots == 0; });
+  return counts;
+}
+
+/// Whether a row has the very counts of `sum`, and its seconds to the digits that sinter keeps. Independent
+/// shots hardly ever do.
+bool repeats(const Tally& row, const Tally& sum) {
+  const double rounding = row.seconds < 1 ? 0.0011 : row.seconds < 10 ? 0.008 : 0.06;
+  return row.shots == sum.shots && row.errors == sum.errors && row.discards == sum.discards &&
+         row.seconds > 0 && std::abs(row.seconds - sum.seconds) <= rounding;
 }
 
 /// Sorts out the rows of one `strong_id`. A row that goes is emptied.
@@ -71,6 +79,10 @@ class PointRows {
       if (row->strong_id.empty()) continue;
       table_.is_clean &= row->is_named_as(as_listed);
       row->name_as(named);
+      if (const Tally tally = point.with_rivals_named(row->tally); tally != row->tally) {
+        *row = StatsRow::of(point, tally, row->labels);
+        table_.is_clean = false;
+      }
       const auto theirs = std::ranges::stable_partition(
           row->labels, [&](const ShotLabel& label) { return own.contains(label.run); });
       const std::vector<ShotLabel> ours(row->labels.begin(), theirs.begin());
@@ -134,8 +146,8 @@ class PointRows {
   }
 
   /// Shots without a label may be ours: if ours have gone from the file, as after `sinter combine
-  /// --strip_custom_counts`, if they repeat a count of ours, or if a crash may have cut the row short just
-  /// before its labels.
+  /// --strip_custom_counts`, if they repeat a count of ours, alone or with others' rows, or if a crash may
+  /// have cut the row short just before its labels.
   void leave_out_stripped(const OwnShots& own) {
     const bool was_listed =
         std::ranges::any_of(own, [](const auto& run) { return run.second.listed.shots > 0; });
@@ -143,12 +155,33 @@ class PointRows {
       return std::ranges::any_of(row->labels,
                                  [&](const ShotLabel& label) { return own.contains(label.run); });
     });
+    const auto is_bare = [](const StatsRow* row) { return row->unlabelled_shots() > 0; };
+    if (std::ranges::none_of(rows_, is_bare)) return;
+    const std::vector<Tally> ours = listed_counts(own);
+    const std::multimap<uint64_t, Tally> theirs = others_counts(own);
     for (StatsRow* const row : rows_) {
       const bool may_be_cut = table_.ends_in_mid_row && row == &table_.rows.back() && row->counts.empty();
-      if (row->unlabelled_shots() > 0 &&
-          ((was_listed && !is_listed) || may_be_cut || repeats_a_count(row->tally, own)))
+      const auto is_in_row = [&](const Tally& count) {
+        const auto [first, end] = theirs.equal_range(row->tally.shots - count.shots);
+        return std::any_of(first, end,
+                           [&](auto other) { return repeats(row->tally, other.second += count); });
+      };
+      if (is_bare(row) && ((was_listed && !is_listed) || may_be_cut || std::ranges::any_of(ours, is_in_row)))
         leave_out(*row, "shots without a label, which may be this directory's own");
     }
+  }
+
+  /// By their shots: none of others' rows, each one, and all down to each.
+  std::multimap<uint64_t, Tally> others_counts(const OwnShots& own) const {
+    std::multimap<uint64_t, Tally> counts{{0, {}}};
+    Tally sum;
+    for (const StatsRow* const row : rows_) {
+      if (std::ranges::any_of(row->labels, [&](const ShotLabel& label) { return own.contains(label.run); }))
+        continue;
+      sum += row->tally;
+      counts.insert({{row->tally.shots, row->tally}, {sum.shots, sum}});
+    }
+    return counts;
   }
 
   StatsRow gain_over(const Tally& listed, const std::vector<ShotLabel>& labels, const SweepPoint& point,

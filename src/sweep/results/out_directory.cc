@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -108,9 +107,10 @@ uint64_t OutDirectory::inode() const {
 }
 
 uint64_t OutDirectory::lock_id() const {
-  struct statvfs system {};
-  if (!is_locked_ || fstatvfs(directory_.get(), &system) != 0) return 0;
-  return checksum(bytes_of(fmt::format("{} {}", system.f_fsid, inode())));
+  struct stat status {};
+  if (!is_locked_ || fstat(directory_.get(), &status) != 0) return 0;
+  const Bytes boot = read_file("/proc/sys/kernel/random/boot_id");
+  return checksum(bytes_of(fmt::format("{} {} {}", text_of(boot), status.st_dev, status.st_ino)));
 }
 
 nlohmann::ordered_json OutDirectory::read_runs() const {
@@ -137,6 +137,14 @@ Tallies OutDirectory::read_tallies() {
   return tallies;
 }
 
+std::map<std::string, Tally> OutDirectory::rows_with(const RunIdentity& run) const {
+  std::map<std::string, Tally> sums;
+  for (const StatsRow& row : parse_stats(read_listing(path()).whole).rows) {
+    if (std::ranges::count(row.labels, run.label(), &ShotLabel::run) != 0) sums[row.strong_id] += row.tally;
+  }
+  return sums;
+}
+
 void OutDirectory::write_tallies(const Tallies& tallies) {
   if (!fs::exists(path() / kRunsFile))
     write(kRunsFile, fmt::format(R"({{"version": {}, "runs": []}})", kResultsVersion));
@@ -151,9 +159,7 @@ void OutDirectory::write_stats(Tallies& tallies, Rows rows) {
   write_tallies(tallies);  // First, so that no row has more than they do.
   const auto plan = [&](std::string_view text) { return listing_of(parse_stats(text), tallies); };
   tallies.add_up(update_stats(plan, rows).others);
-  for (auto& [strong_id, own] : tallies.own) {
-    for (auto& [run, shots] : own) shots.listed = shots.counted;
-  }
+  for (auto& [strong_id, own] : tallies.own) note_listed(own);
   write_tallies_file(kTalliesFile, tallies);
 }
 

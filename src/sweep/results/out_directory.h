@@ -21,10 +21,12 @@ class OutDirectory {
   /// It stays through a rename, and a copy has another.
   uint64_t inode() const;
   /// Runs with the same one exclude each other. It is 0 if the file system has no locks. Unlike `inode`, it
-  /// differs in the file system's snapshots, and it may change when that is mounted again.
+  /// differs in a snapshot or a clone of the disk, on each machine, and after each boot.
   uint64_t lock_id() const;
   /// With others' rows of its points added. It changes no result.
   Tallies read_tallies();
+  /// By `strong_id`: others' rows that have shots of a run which this directory hasn't had.
+  std::map<std::string, Tally> rows_with(const RunIdentity& run) const;
   /// Writes tallies.json. If the results are an earlier release's, their rows get their labels first.
   void write_tallies(const Tallies& tallies);
 

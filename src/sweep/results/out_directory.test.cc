@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
+#include <numeric>
 #include <random>
 
 #include "sweep/results/stats_file.h"
@@ -629,6 +630,67 @@ TEST_F(Out, ACombinedRowOfThousandsOfRunsKeepsItsShotsAndLabels) {
   overwrite(read("stats.csv") + row_of(label(0), 1000) + row_of(label(3999), 1000));
   EXPECT_EQ(extend(100), 4000300);
   EXPECT_EQ(listed().errors, 800030);
+}
+
+TEST_F(Out, TheLinesOfLongRowsMayLieInAnyOrder) {
+  const auto runs = [&](uint64_t first, uint64_t end) {
+    std::string text;
+    for (uint64_t i = first; i < end; ++i) text += row_of(fmt::format("{}.1", 10000 + i), 10);
+    return combined(text).substr(header.size());
+  };
+  extend(100);
+  std::istringstream text(read("stats.csv").substr(header.size()) + runs(0, 2100) + runs(0, 2100) +
+                          runs(0, 1100) + runs(2100, 4200));
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(text, line);) lines.push_back(line + '\n');
+  std::ranges::shuffle(lines, std::mt19937(1));
+  overwrite(std::accumulate(lines.begin(), lines.end(), header));
+  EXPECT_EQ(extend(100), 42200);
+  overwrite(read("stats.csv") + runs(2099, 2100) + runs(3500, 3501));
+  EXPECT_EQ(extend(100), 42300);
+}
+
+TEST_F(Out, ABareCopyFromMidRunIsSetAsideThoughOthersRowsAreInIt) {
+  std::string copies;
+  {
+    OutDirectory out(path);
+    Tallies tallies;
+    for (uint64_t save = 1; save <= 6; ++save) {
+      tallies.own["a"][run.label()].counted.seconds += 0.7;
+      const size_t before = save == 1 ? header.size() : read("stats.csv").size();
+      extend(out, tallies, 100 * save, Rows::kAppend);
+      for (const size_t from : {size_t{0}, before})
+        copies += combined(read("stats.csv").substr(from), /*strips=*/true).substr(header.size());
+      if (save > 2) overwrite(read("stats.csv") + row_of(fmt::format("9.{}", save), 55));
+    }
+  }
+  const std::string independent = StatsRow::of(point, {.shots = 300, .errors = 31, .seconds = 1.4}).line();
+  overwrite(read("stats.csv") + copies + independent);
+  EXPECT_EQ(extend(0), 2100 + 4 * 55 + 300);
+}
+
+TEST_F(Out, ARenamedPointKeepsEachCountOfItsRivals) {
+  const auto compared = [](uint64_t shots) {
+    return Tally{.shots = shots, .versus = {{"seamgrid-ensemble-2", {shots, 0, 0, 0}}}};
+  };
+  const auto fetch_run = [&](uint32_t number, int version) {
+    Tallies job;
+    SweepPoint& counted = job.points["a"] = point;
+    counted.decoder = fmt::format("{}-{}", point.unversioned_decoder(), version);
+    counted.tally = compared(uint64_t{100} * number);
+    OutDirectory out(path);
+    Tallies tallies = out.read_tallies();
+    tallies.take_count({.seed = 7, .number = number}, job);
+    out.write_stats(tallies, Rows::kMerge);
+    return tallies;
+  };
+  fetch_run(1, 2);
+  overwrite(
+      combined(read("stats.csv") + StatsRow::of(point, compared(50), {ShotLabel::of("9.1", 0, 50)}).line()));
+  EXPECT_EQ(fetch_run(2, 4).own["a"]["7.1"].counted.shots, 100);
+  EXPECT_THAT(listed().versus,
+              testing::ElementsAre(testing::Pair("seamgrid-ensemble-4", Rivalry{250, 0, 0, 0})));
+  EXPECT_FALSE(has_file_aside());
 }
 
 TEST_F(Out, ABareCopyOfACountOfItsOwnIsSetAside) {

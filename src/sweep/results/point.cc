@@ -1,5 +1,7 @@
 #include "sweep/results/point.h"
 
+#include <regex>
+
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/pack.h"
@@ -69,6 +71,18 @@ ErrorRate SweepPoint::rate() const {
   const auto length = rounds.is_null() || guessed ? std::nullopt : std::optional(rounds.get<Round>());
   const uint32_t observables = metadata.value("observables", 1U);
   return is_estimated() ? split_rate(split, length, observables) : error_rate(tally, length, observables);
+}
+
+Tally SweepPoint::with_rivals_named(Tally counts) const {
+  if (decoder != fmt::format("{}-{}", unversioned_decoder(), kMatchedVersion)) return counts;
+  static const std::regex former(fmt::format("^(seamgrid-[a-z]{{1,16}})-{}(?=:|$)", kRuleVersion));
+  const auto named = [](const std::string& key) {
+    return std::regex_replace(key, former, fmt::format("$1-{}", kMatchedVersion));
+  };
+  for (const auto& [key, rivalry] : std::exchange(counts.versus, {})) counts.add_rivalry(named(key), rivalry);
+  for (const auto& [key, count] : std::exchange(counts.versus_items, {}))
+    counts.add_versus_item(named(key), count);
+  return counts;
 }
 
 SweepPoint SweepPoint::without_length() const {

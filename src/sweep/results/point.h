@@ -35,6 +35,8 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// The `decoder` of results in format version 1. Later ones add the rule's version.
   std::string unversioned_decoder() const { return "seamgrid-" + rule; }
   ErrorRate rate() const;
+  /// A tally of its shots, with the compared rules named as this release names them. 0.3.0 gave all a 2.
+  Tally with_rivals_named(Tally counts) const;
   /// The same point as results have it whose `noise_id` doesn't end in the shot's length.
   SweepPoint without_length() const;
 };

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sweep/ranges/failure_search.h"
+#include "sweep/ranges/range_run.h"
 
 namespace seamgrid {
 namespace {
@@ -28,10 +29,12 @@ Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<Prepare
   }
   tallies_.add_points(points);
   trim_failed_shots();
+  size_t debts = 0;
   for (const auto& [tag, run] : tallies_.open_runs) {
     for (const OwedShots& owed : run.owed) find_again(tag, owed);
-    has_news_ |= !run.owed.empty();
+    debts += run.owed.size();
   }
+  has_news_ = debts > put_off_.size();
 }
 
 void Recorder::trim_failed_shots() {
@@ -55,17 +58,18 @@ void Recorder::trim_failed_shots() {
 
 void Recorder::count(OpenStream& stream, const StreamCount& count) {
   if (count.shots <= stream.counted.shots) return;
-  const PointOfRun key{stream.run, stream.strong_id};
   if (count.first_failed > stream.counted.errors) {  // A cursor holds only the latest.
-    const bool is_known = !count.failed_shots.empty() && is_unsealed(key, count.failed_shots[0]);
     find_again(stream.run, {stream.strong_id, stream.place, count.first_failed - stream.counted.errors,
-                            stream.counted.shots, is_known ? count.failed_shots[0].shot : 0});
+                            new_shots(stream, count)});
   }
+  OwedShots listed{stream.strong_id, stream.place};
   const uint64_t end = std::min(count.errors, count.first_failed + count.failed_shots.size());
-  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end && room(key) > 0;
-       ++error) {
-    unsaved_[key].push_back({stream.place, count.failed_shots[error - count.first_failed]});
+  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end; ++error) {
+    const Position& start = count.failed_shots[error - count.first_failed];
+    listed.spans.push_back({start.round, start.shot, 1});
+    ++listed.errors;
   }
+  find_again(stream.run, listed);
   tallies_.count(stream, count);
   has_news_ = true;
 }
@@ -82,28 +86,56 @@ const PreparedEntry* Recorder::entry_of(const PointOfRun& key) const {
   return entry != entries_.end() && is_drawn_alike ? entry->second : nullptr;
 }
 
-bool Recorder::is_unsealed(const PointOfRun& key, const Position& start) const {
-  const PreparedEntry* const entry = entry_of(key);
-  return entry != nullptr && start.round == start.shot * entry->shot_length;
+std::vector<ShotSpan> Recorder::new_shots(const OpenStream& stream, const StreamCount& count) const {
+  const PreparedEntry* const entry = entry_of({stream.run, stream.strong_id});
+  std::vector<ShotSpan> known = count.spans;
+  // A cursor of 0.3.0 has none.
+  if (known.empty() && entry != nullptr && !count.failed_shots.empty() &&
+      count.failed_shots[0].round == count.failed_shots[0].shot * entry->shot_length) {
+    return {{.shots = count.failed_shots[0].shot, .skipped = stream.counted.shots}};
+  }
+  uint64_t lacking = count.shots - stream.counted.shots;
+  for (auto span = known.end(); span != known.begin(); lacking -= span->shots) {
+    if ((--span)->shots < lacking) continue;
+    span->skipped = span->shots - lacking;
+    return {span, known.end()};
+  }
+  return {};
 }
 
 void Recorder::find_again(const std::string& tag, const OwedShots& owed) {
   const PointOfRun key{tag, owed.strong_id};
-  const RunIdentity& run = tallies_.open_runs.at(tag).identity;
+  const OpenRun& run = tallies_.open_runs.at(tag);
   const uint64_t wanted = std::min(owed.errors, room(key));
+  if (wanted == 0) return;
+  if (run.generator != kGeneratorVersion || owed.spans.empty())
+    return warn_of_missing(owed.errors, run.identity, owed.strong_id);
+  const PreparedEntry* const entry = entry_of(key);
+  if (entry == nullptr) {
+    put_off_.emplace_back(tag, owed);
+    if (!warned_of_.insert(key).second) return;
+    return spdlog::warn(
+        "failed shots of run {} for the point {:.16} are counted, but weren't saved; the next run with that "
+        "point saves them",
+        run.identity.number, owed.strong_id);
+  }
+  const ShotSource source{.device = entry->device,
+                          .rule = entry->entry.rule,
+                          .shot_length = entry->shot_length,
+                          .key = run.identity.noise_key(owed.strong_id, owed.place),
+                          .postselection = entry->entry.postselection};
+  const bool all_failed =
+      owed.spans.size() == owed.errors &&
+      std::ranges::all_of(owed.spans, [](const ShotSpan& span) { return span.shots == 1; });
   uint64_t found = 0;
-  if (const PreparedEntry* const entry = entry_of(key)) {
-    const ShotSource source{.device = entry->device,
-                            .rule = entry->entry.rule,
-                            .shot_length = entry->shot_length,
-                            .key = run.noise_key(owed.strong_id, owed.place),
-                            .postselection = entry->entry.postselection};
-    for (const uint64_t shot : first_failed_shots(source, owed.first, owed.end, wanted)) {
-      unsaved_[key].push_back({owed.place, source.start_of(shot)});
-      ++found;
+  for (const ShotSpan& span : owed.spans) {
+    for (const Position& start : all_failed ? std::vector{Position{span.round, span.shot, 0}}
+                                            : first_failed_shots(source, span, wanted - found)) {
+      unsaved_[key].push_back({owed.place, start});
+      if (++found == wanted) return;
     }
   }
-  if (found < wanted) warn_of_missing(owed.errors - found, run, owed.strong_id);
+  warn_of_missing(owed.errors - found, run.identity, owed.strong_id);
 }
 
 bool Recorder::would_overshoot(const OpenStream& stream, const StreamCount& count) const {
@@ -166,14 +198,18 @@ bool Recorder::is_saved(const Appended& appended) const try {
 
 void Recorder::note_owed(const Appended& appended) {
   for (auto& [tag, run] : tallies_.open_runs) run.owed.clear();
+  for (const auto& [tag, owed] : put_off_) tallies_.open_runs.at(tag).owed.push_back(owed);
   for (const auto& [key, shots] : unsaved_) {
-    if (appended.contains(key)) continue;
+    if (shots.empty() || appended.contains(key)) continue;
+    const PreparedEntry& entry = *entry_of(key);
+    // Such shots are few, and slow to search.
+    const bool is_long = work_of_shot(entry.device->model, entry.shot_length) > kMostShotWork;
     std::map<uint32_t, OwedShots> by_place;
     for (const auto& [place, start] : shots) {
-      OwedShots& owed =
-          by_place.try_emplace(place, OwedShots{key.second, place, 0, start.shot}).first->second;
-      ++owed.errors;
-      owed.end = is_unsealed(key, start) ? start.shot + 1 : 0;
+      OwedShots& owed = by_place.try_emplace(place, OwedShots{key.second, place}).first->second;
+      const ShotSpan shot{start.round, start.shot, 1};
+      if (++owed.errors == 1 || is_long || !owed.spans.back().extend(shot, entry.shot_length))
+        owed.spans.push_back(shot);
     }
     for (const auto& [place, owed] : by_place) tallies_.open_runs.at(key.first).owed.push_back(owed);
   }
@@ -186,10 +222,6 @@ Recorder::Appended Recorder::append_failed_shots(std::exception_ptr& failure) {
     const auto& [tag, strong_id] = key;
     OpenRun& run = tallies_.open_runs.at(tag);
     const PreparedEntry* const entry = entry_of(key);
-    if (entry == nullptr) {
-      warn_of_missing(std::exchange(unsaved, {}).size(), run.identity, strong_id);
-      continue;
-    }
     std::vector<FailedShot> shots;
     for (const auto& [place, start] : unsaved)
       shots.push_back({run.identity.noise_key(strong_id, place), start});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 
 #include "sweep/plan.h"
 #include "sweep/results/out_directory.h"
@@ -49,11 +50,11 @@ class Recorder {
   uint64_t room(const PointOfRun& key);
   /// Null if this workload or version can't draw that run's shots of the point.
   const PreparedEntry* entry_of(const PointOfRun& key) const;
-  /// Whether all shots before this one had their full length.
-  bool is_unsealed(const PointOfRun& key, const Position& start) const;
-  /// Adds those that are wanted to `unsaved_`, and warns of any that it can't find.
+  /// The shots that `count` has and `stream` lacks, or none if nothing says where they lie.
+  std::vector<ShotSpan> new_shots(const OpenStream& stream, const StreamCount& count) const;
+  /// Adds those that are wanted to `unsaved_` or `put_off_`, and warns of any that it can't find.
   void find_again(const std::string& tag, const OwedShots& owed);
-  /// Makes the runs owe all of `unsaved_` that wasn't appended.
+  /// Makes the runs owe `put_off_`, and all of `unsaved_` that wasn't appended.
   void note_owed(const Appended& appended);
   bool is_saved(const Appended& appended) const;
   /// Cuts each open run's files back to what the tallies record.
@@ -67,6 +68,9 @@ class Recorder {
   std::map<std::string, const PreparedEntry*> entries_;  ///< By `strong_id`.
   std::map<std::string, uint64_t> most_shots_;           ///< The same.
   std::map<PointOfRun, std::vector<Unsaved>> unsaved_;
+  std::vector<std::pair<std::string, OwedShots>>
+      put_off_;  ///< With their runs' tags. Of points that this workload lacks.
+  std::set<PointOfRun> warned_of_;
   bool has_news_ = false;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point next_rows_;

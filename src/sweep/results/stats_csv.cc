@@ -6,6 +6,7 @@
 #include <charconv>
 #include <optional>
 
+#include "base/hash.h"
 #include "base/printable.h"
 
 namespace seamgrid {
@@ -138,8 +139,17 @@ bool read_counts(StatsRow& row, uint64_t unlabelled) {
 
 bool is_too_long(const std::string& field) { return field.size() >= kLongestField; }
 
-/// `fields` are by `Column`. `above` may be null.
-std::optional<StatsRow> row_of(std::vector<std::string> fields, const StatsRow* above) {
+constexpr std::string_view kRowMark = "row:";
+constexpr size_t kRowMarkDigits = 16;
+
+/// The key that the lines of one row share, or "".
+std::string mark_of(const StatsRow& line) {
+  const size_t at = line.counts.find(fmt::format("\"{}", kRowMark));
+  return at == std::string::npos ? "" : line.counts.substr(at + 1, kRowMark.size() + kRowMarkDigits);
+}
+
+/// `fields` are by `Column`.
+std::optional<StatsRow> row_of(std::vector<std::string> fields) {
   if (std::any_of(fields.begin(), fields.begin() + kCounts, is_too_long)) return std::nullopt;
   StatsRow row{.decoder = std::move(fields[kDecoder]),
                .strong_id = std::move(fields[kId]),
@@ -151,10 +161,9 @@ std::optional<StatsRow> row_of(std::vector<std::string> fields, const StatsRow* 
       read_number(fields[kShots], tally.shots) && read_number(fields[kErrors], tally.errors) &&
       read_number(fields[kDiscards], tally.discards) && read_number(row.seconds, tally.seconds) &&
       tally.seconds >= 0 && tally.errors <= tally.shots && tally.discards <= tally.shots - tally.errors;
-  const bool goes_on = tally.shots == 0 && above != nullptr && above->strong_id == row.strong_id;
+  const bool goes_on = tally.shots == 0 && !mark_of(row).empty();
   if (!has_numbers || !is_utf8(row.decoder) || !is_utf8(row.strong_id) ||
-      python_json(row.metadata).is_discarded() ||
-      !read_counts(row, goes_on ? above->unlabelled_shots() : tally.shots)) {
+      python_json(row.metadata).is_discarded() || !read_counts(row, goes_on ? UINT64_MAX : tally.shots)) {
     return std::nullopt;
   }
   return row;
@@ -166,19 +175,47 @@ std::vector<std::string> counts_by_line(const StatsRow& row) {
   std::vector<Json> lines(1 + (row.labels.size() - 1) / kMostLabelsInARow);
   const Json counts = python_json(row.counts);
   size_t labels = 0;
-  for (const auto& [key, count] : counts.items())
+  for (const auto& [key, count] : counts.items()) {
+    if (key.starts_with(kRowMark)) continue;
     lines.at(label_of(key, 0) && count.is_number_unsigned() ? labels++ / kMostLabelsInARow : 0)[key] = count;
-  std::vector<std::string> texts(lines.size());
-  std::ranges::transform(lines, texts.begin(),
-                         [](const Json& line) { return line.is_null() ? "" : line.dump(); });
+  }
+  const std::string mark =
+      fmt::format("{}{:.{}}", kRowMark, content_id(bytes_of(Json(lines).dump())), kRowMarkDigits);
+  std::vector<std::string> texts;
+  for (Json& line : lines) {
+    line[mark] = 0;
+    texts.push_back(line.dump());
+  }
   return texts;
 }
 
-void add_labels(StatsRow& row, const StatsRow& rest) {
-  Json counts = row.counts.empty() ? Json() : python_json(row.counts);
+/// False if the row has them already, or has too few shots for them.
+bool add_labels(StatsRow& row, const StatsRow& rest) {
+  if (std::ranges::count(row.labels, rest.labels.front()) != 0) return false;
+  uint64_t shots = 0;
+  for (const ShotLabel& label : rest.labels) shots += label.shots;
+  if (shots > row.unlabelled_shots()) return false;
+  Json counts = python_json(row.counts);
   for (const ShotLabel& label : rest.labels) counts[key_of(row.labels.emplace_back(label))] = label.shots;
   row.counts = counts.dump();
   row.as_read.clear();
+  return true;
+}
+
+/// `rests` are the lines that carry labels on.
+void join_lines(StatsTable& table, const std::vector<StatsRow>& rests) {
+  if (rests.empty()) return;
+  std::map<std::string, std::vector<StatsRow*>> by_mark;
+  for (StatsRow& row : table.rows) by_mark[mark_of(row)].push_back(&row);
+  for (const StatsRow& rest : rests) {
+    const auto takes = [&](StatsRow* row) {
+      if (row->strong_id != rest.strong_id) return false;
+      table.is_clean &= row->is_named_as(rest);
+      return add_labels(*row, rest);
+    };
+    if (std::ranges::none_of(by_mark[mark_of(rest)], takes))
+      table.leave_out(fmt::format("has labels of the point {:.16} without their row", rest.strong_id));
+  }
 }
 
 /// Its columns' names, or none if it is no header.
@@ -261,6 +298,7 @@ StatsTable parse_stats(std::string_view text) {
   const std::vector<std::string> sinters = fields_of(kStatsHeader);
   std::vector<std::string> header = sinters;
   size_t headers = 0;
+  std::vector<StatsRow> rests;
   for (size_t number = 1; !text.empty(); ++number) {
     std::string_view line = text.substr(0, text.find('\n'));
     const bool has_newline = line.size() < text.size();
@@ -283,23 +321,21 @@ StatsTable parse_stats(std::string_view text) {
       const auto name = std::ranges::find(sinters, header[i]);
       if (name != sinters.end()) fields[name - sinters.begin()] = std::move(given[i]);
     }
-    const StatsRow* const above = table.rows.empty() ? nullptr : &table.rows.back();
-    std::optional<StatsRow> row =
-        given.size() <= header.size() ? row_of(std::move(fields), above) : std::nullopt;
+    std::optional<StatsRow> row = given.size() <= header.size() ? row_of(std::move(fields)) : std::nullopt;
     if (!row || (is_too_long(row->counts) && std::ranges::any_of(counts_by_line(*row), is_too_long))) {
       table.leave_out(fmt::format("has a row that can't be read, in line {}", number));
       continue;
     }
     table.is_clean &= !is_too_long(row->counts);
     if (row->tally.shots == 0 && !row->labels.empty()) {
-      table.is_clean &= row->is_named_as(table.rows.back());
-      add_labels(table.rows.back(), *row);
+      rests.push_back(std::move(*row));
       continue;
     }
     if (header == sinters && !is_too_long(row->counts)) row->as_read = line;
     table.rows.push_back(std::move(*row));
     table.ends_in_mid_row = !has_newline;
   }
+  join_lines(table, rests);
   table.is_clean &= headers == 1;
   return table;
 }

@@ -27,7 +27,8 @@ struct ShotLabel {
 /// Python's `csv` reads no field of over 128 KiB.
 constexpr size_t kMostLabelsInARow = 1000;
 
-/// A row that sinter can read. If it has too many labels for that, they go on in lines without shots.
+/// A row that sinter can read. If it has too many labels for that, they go on in lines without shots, which
+/// may lie anywhere. Each of its lines then has the same count `row:HASH`, of 0.
 struct StatsRow {
   Tally tally;
   std::vector<ShotLabel> labels;  ///< Invariant: their shots add up to no more than the tally's.

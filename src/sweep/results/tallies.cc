@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <set>
 
 namespace seamgrid {
@@ -38,18 +39,29 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory, lock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwedShots, strong_id, place, errors, first, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShotSpan, round, shot, shots, skipped)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwedShots, strong_id, place, errors, spans)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots, owed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
+
+void to_json(nlohmann::json& json, const BareCount& count) {
+  json = {count.shots, count.errors, count.discards, std::round(count.seconds * 1e4) / 1e4};
+}
+
+void from_json(const nlohmann::json& json, BareCount& count) {
+  count = {json.at(0), json.at(1), json.at(2), json.at(3)};
+}
 
 void to_json(nlohmann::json& json, const RunShots& shots) {
   json["counted"] = shots.counted;
   if (shots.listed != shots.counted) json["listed"] = shots.listed;
+  if (!shots.once_listed.empty()) json["once_listed"] = shots.once_listed;
 }
 
 void from_json(const nlohmann::json& json, RunShots& shots) {
   json.at("counted").get_to(shots.counted);
   shots.listed = json.value("listed", shots.counted);
+  shots.once_listed = json.value("once_listed", std::vector<BareCount>());
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams, own)
@@ -79,6 +91,12 @@ void migrate_from_version_1(nlohmann::json& stored) {
   }
 }
 
+void name_rivals(const SweepPoint& point, OwnShots& own) {
+  for (auto& [run, shots] : own) {
+    for (Tally* tally : {&shots.counted, &shots.listed}) *tally = point.with_rivals_named(*tally);
+  }
+}
+
 }  // namespace
 
 NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) const {
@@ -100,6 +118,22 @@ Tally sum_of(const OwnShots& own) {
   return sum;
 }
 
+void note_listed(OwnShots& own) {
+  constexpr size_t kMostKept = 200;  // No sweep lists that often, but a job may be fetched more.
+  const auto has_gained = [](const auto& run) { return run.second.counted.shots > run.second.listed.shots; };
+  const bool some_have_gained = std::ranges::any_of(own, has_gained);
+  for (auto& run : own) {
+    auto& [counted, listed, once_listed] = run.second;
+    if (has_gained(run) && listed.shots > 0) {
+      if (once_listed.size() >= kMostKept) once_listed.erase(once_listed.begin());
+      once_listed.push_back({listed.shots, listed.errors, listed.discards, listed.seconds});
+    } else if (some_have_gained) {
+      once_listed.clear();
+    }
+    listed = counted;
+  }
+}
+
 const OwnShots& Tallies::own_of(const std::string& strong_id) const {
   static const OwnShots none;
   const auto found = own.find(strong_id);
@@ -118,8 +152,10 @@ bool Tallies::take_count(const RunIdentity& run, const Tallies& job) {
   bool has_more = std::ranges::any_of(own, [&](const auto& point) {
     return !job.points.contains(point.first) && sum_of(point.second).shots > 0;
   });
-  for (const auto& [strong_id, counted] : job.points) {
+  for (auto [strong_id, counted] : job.points) {
     OwnShots& runs = own[strong_id];
+    counted.tally = counted.with_rivals_named(counted.tally);
+    name_rivals(counted, runs);
     const Tally had = sum_of(runs);
     SweepPoint& point = points[strong_id];
     if (point.split.finished > counted.split.finished) {
@@ -174,6 +210,8 @@ void Tallies::add_points(const std::vector<SweepPoint>& added_points) {
     kept.tally = std::move(earlier.tally);
     kept.split = std::move(earlier.split);
     if (const auto theirs = unclaimed.extract(point.strong_id)) kept.tally += theirs.mapped();
+    kept.tally = kept.with_rivals_named(kept.tally);
+    if (const auto runs = own.find(point.strong_id); runs != own.end()) name_rivals(kept, runs->second);
   }
 }
 
@@ -216,7 +254,8 @@ void Tallies::forget(const std::vector<bool>& gone) {
     if (!gone.at(i)) tags.insert(kept.emplace_back(std::move(open_streams[i])).run);
   }
   open_streams = std::move(kept);
-  std::erase_if(open_runs, [&](const auto& run) { return !tags.contains(run.first); });
+  std::erase_if(open_runs,
+                [&](const auto& run) { return !tags.contains(run.first) && run.second.owed.empty(); });
 }
 
 nlohmann::json stored_form(const Tallies& tallies) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/client.h"
+#include "sweep/check/shot_span.h"
 #include "sweep/results/failed_shots.h"
 #include "sweep/results/point.h"
 
@@ -39,13 +40,10 @@ struct OwedShots {
   std::string strong_id;
   uint32_t place = 0;
   uint64_t errors = 0;
-  /// They are all the errors of the shots from `first` up to `end`. That range is empty if a seal has cut a
-  /// shot short, since a shot's number then doesn't give its noise.
-  uint64_t first = 0;
-  uint64_t end = 0;
+  std::vector<ShotSpan> spans;  ///< They are the first errors of these. Empty if nothing says where they lie.
 };
 
-/// A run that may still have streams.
+/// A run that may still have streams, or owes failed shots.
 struct OpenRun {
   RunIdentity identity;
   uint32_t generator = 0;  ///< The version that drew its noise.
@@ -63,17 +61,29 @@ struct OpenStream {
   Tally counted;       ///< What the point's tally already holds of this stream.
 };
 
+/// What a row says without its `custom_counts`.
+struct BareCount {
+  uint64_t shots = 0;
+  uint64_t errors = 0;
+  uint64_t discards = 0;
+  double seconds = 0;
+};
+
 /// What one run has counted for one point.
 struct RunShots {
   Tally counted;
   /// That, when stats.csv was last brought up to date. It is what `sinter combine` may have added to others'.
   Tally listed;
+  /// What `listed` was before, if this is the point's latest run. A user may hold a copy of any.
+  std::vector<BareCount> once_listed;
 };
 
 /// A point's shots, by `RunIdentity::label`.
 using OwnShots = std::map<std::string, RunShots>;
 
 Tally sum_of(const OwnShots& own);
+/// stats.csv has gained all that they have counted.
+void note_listed(OwnShots& own);
 
 /// All that has been counted in an output directory. It is saved whole, so no shot can be in it twice.
 struct Tallies {
@@ -104,7 +114,8 @@ struct Tallies {
   void add_open_runs(const Tallies& other);
   /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
   void count(OpenStream& stream, const Tally& tally);
-  /// Forgets the open streams whose `gone`, by index, is set, and the runs that are left with none.
+  /// Forgets the open streams whose `gone`, by index, is set, and the runs that are left with none and owe
+  /// nothing.
   void forget(const std::vector<bool>& gone);
 };
 

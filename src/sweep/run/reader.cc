@@ -165,9 +165,9 @@ void Reader::confirm_locked(Time now) {
     return;
   const Deliveries seen = checker_.deliveries();
   if (seen.position == confirmed_) return;
-  consumer_->confirm(make_cursor_
-                         ? make_cursor_()
-                         : StreamCount{seen.tally, checker_.failed_shots()}.cursor_at(seen.position));
+  consumer_->confirm(make_cursor_ ? make_cursor_()
+                                  : StreamCount{seen.tally, checker_.failed_shots(), 0, seen.spans}.cursor_at(
+                                        seen.position));
   confirmed_ = seen.position;
   unconfirmed_defects_ = 0;
   confirmed_at_ = now;

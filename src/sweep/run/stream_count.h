@@ -2,6 +2,7 @@
 
 #include "base/pack.h"
 #include "client/client.h"
+#include "sweep/check/shot_span.h"
 #include "sweep/check/tally.h"
 
 namespace seamgrid {
@@ -11,7 +12,8 @@ struct StreamCount : Tally {
   /// Where some of the shots with logical errors start. The first is that of error number `first_failed`.
   std::vector<Position> failed_shots;
   uint64_t first_failed = 0;
-  SG_FIELDS(shots, errors, discards, seconds, observable_errors, failed_shots, first_failed, by_gap)
+  std::vector<ShotSpan> spans;  ///< Where its last shots lie, so that other errors' shots can be found again.
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors, failed_shots, first_failed, by_gap, spans)
 
   static StreamCount in(const Cursor& cursor) {
     return cursor.state.empty() ? StreamCount{} : unpack<StreamCount>(cursor.state);
@@ -23,10 +25,16 @@ struct StreamCount : Tally {
     constexpr size_t kPackedBin = 19;
     constexpr size_t kFree = kMaxCursorState - 100 - 9 * kMaxCountedObservables;
     static_assert(kFree > kPackedBin * kGapBins);
-    const size_t room = (kFree - kPackedBin * by_gap.size()) / kPackedPosition;
+    constexpr size_t kPackedSpan = 29;
+    const size_t free = kFree - kPackedBin * by_gap.size();
+    const std::span last = std::span(spans).last(std::min(spans.size(), free / kPackedSpan));
+    const size_t room = (free - kPackedSpan * last.size()) / kPackedPosition;
     const size_t dropped = failed_shots.size() - std::min(failed_shots.size(), room);
     const std::span kept = std::span(failed_shots).subspan(dropped);
-    return {position, pack(StreamCount{Tally(*this), {kept.begin(), kept.end()}, first_failed + dropped})};
+    return {
+        position,
+        pack(StreamCount{
+            Tally(*this), {kept.begin(), kept.end()}, first_failed + dropped, {last.begin(), last.end()}})};
   }
 };
 
