@@ -15,3 +15,6 @@ which cancels most. Counts that cover only some of a point's rows are dropped.
 
 **Cost:** Such rows have wider intervals per round at high rates. A row that has nothing beside it and doesn't say `observables` is still taken to
 have one, since nothing in it tells.
+
+**A row with none of ours beside it** was still taken to have one observable. Its interval per round now covers any number of them, and Λ weighs it by the wider side. `test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail` shows it.
+That widens the interval of a row that has only one, by about half its rate per shot, unless its metadata has `observables`.

@@ -15,5 +15,4 @@ the rounds, half of them without resets, or d - 2 where they run along space.
 
 **Test:** `tests/test_analysis_claims.py`: `test_files_without_stated_rounds_are_joined_by_their_lengths`.
 
-**Cost:** Files whose layers are irregular must state their rounds. A constant offset of a round or two still passes, and so does any length where the
-layers run along space.
+**Cost:** Layers misjudged files both ways, so [the files themselves are now measured](bug-files_whose_rounds_follow_the_distance_get_their_fit.md).

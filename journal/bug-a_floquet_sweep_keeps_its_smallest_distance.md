@@ -1,9 +1,17 @@
-# A Floquet family gets two curves
+# A Floquet family got two curves
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to results.
+**Found by** a model that wrote none of the code, testing the fixes to results. Sizes 3 and 6 got no Λ. Nor did a family with `ensemble-2` and `-6`.
 
-Sizes 3 and 6 got no Λ. Naming rows by their model's version caused it.
+**Cause.** A row is named by the version that last changed its counts, and that goes by the model. `analyze` took two names for two decoders.
 
-**Cause, as read.** Whether a model has mostly hubs goes by its size.
+**Fix.** A point joins a newer version's curve if that version is known to give its counts too. `run.json` shows which releases ran it. In a bare file, a shared label shows that one program counted both rows.
+Users choose the same seeds under several releases, so for version 6 only a label with a seed of over 32 bits will do.
 
-**Test.** `tests/bugs/open/a_floquet_sweep_keeps_its_smallest_distance.py`.
+| Other option | Why not |
+|---|---|
+| Join all versions | A `-2` of 0.2.0 may be a model that is now matched. |
+| Give every file's rows the newest version | It renames the rows of all users of files, whose counts haven't changed. |
+
+**Test.** `test_one_releases_family_has_one_curve_whatever_its_names`.
+
+**Cost.** None. The rows keep their two names, so sinter's plots still show both.

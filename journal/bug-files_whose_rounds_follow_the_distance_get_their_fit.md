@@ -1,9 +1,15 @@
-# `analyze` refuses files of regular lengths
+# `analyze` refused files of regular lengths, and joined irregular ones
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to results.
+**Found by** a model that wrote none of the code, testing the fixes to results. Floquet files of d/3 periods got no fit. Files of d + 1 rounds got one, though stated rounds would have kept them apart.
 
-Floquet files of d/3 periods got no fit. Keeping files of other lengths apart caused it.
+**Cause.** Lengths were the models' layers, which serve the decoder. A slack of two was meant to make up for that, and did neither job.
 
-**Cause, as read.** `mixed_lengths` goes by the model's layers, which aren't rounds.
+**Fix.** A run records two measures of the file itself: how often its median result's product of Paulis is measured, and the steps of its detectors' time. They must all be constant, or one must follow the distance, with no slack.
+They are in `run.json`, since a new key in the metadata would change every file's id. Running an old directory's workload again adds them.
 
-**Test.** `tests/bugs/open/files_whose_rounds_follow_the_distance_get_their_fit.py`.
+**What remains.** Bare rows, directories of earlier releases and error models without coordinates have only layers. Those may be equal for 5 and 6 rounds (`tests/bugs/open/bare_rows_of_other_lengths_share_no_curve.py`).
+The two rows then differ in nothing but a hash and their counts. Only refusing every such fit would end that.
+
+**Test.** `test_circuits_are_joined_by_their_own_rounds_and_not_their_models_layers`.
+
+**Cost.** A circuit is parsed once more when its model is built. Without the slack, more bare rows are refused a fit.

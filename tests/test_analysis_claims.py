@@ -2,8 +2,9 @@
 
 import json
 import math
+import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -11,9 +12,11 @@ from typing import Any
 import numpy as np
 import pytest
 import sinter
+import stim
 from matplotlib.figure import Figure
 from scipy.optimize import brentq
 
+from floquet import floquet
 from harness import seamgrid
 from seamgrid import _core
 from seamgrid._merge import read_points
@@ -56,6 +59,8 @@ def test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail(
         point["per_round"]
         for point in summary_of(write(tmp_path / "a.csv", [ours, theirs, with_masks]))["points"]
     )
+    (alone,) = summary_of(write(tmp_path / "b.csv", [theirs]))["points"]
+    assert alone["per_round"]["low"] < per_round < alone["per_round"]["high"]
     assert exact == by_masks
     assert exact["value"] == pytest.approx(per_round, rel=1e-3)
     assert wide["low"] < per_round < wide["high"] < 1.4 * wide["low"]
@@ -144,11 +149,13 @@ def test_distance_two_is_in_no_projection() -> None:
     [
         ((3, 10, 21), False),
         ((3, 6, 7), False),
-        ((1, 3, 5), True),
+        ((1, 3, 5), False),
         ((11, 11, 22), False),
         ((22, 11, 4), False),
-        ((4, 6, 8), True),
-        ((10, 16, 22), True),
+        ((4, 6, 8), False),
+        ((3, 5, 7), True),
+        ((10, 16, 22), False),
+        ((9, 15, 21), True),
         ((5, 8, 11), True),
         ((9, 9, 9), True),
     ],
@@ -168,6 +175,41 @@ def test_files_without_stated_rounds_are_joined_by_their_lengths(
     )
     draw_panel(axes := Figure().subplots(), analysis.against_distance[0].panel, "shot")
     assert any(line.get_linestyle() == "-" for line in axes.lines) == is_joined
+
+
+def without_coordinates(d: int, rounds: int) -> stim.Circuit:
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory", distance=d, rounds=rounds, before_round_data_depolarization=0.15
+    )
+    return stim.Circuit(re.sub(r"DETECTOR\(.*\)", "DETECTOR", str(circuit)))
+
+
+@pytest.mark.parametrize(
+    ("make", "is_joined"),
+    [
+        (lambda d: floquet(d, d // 3, 0.005, 1), True),
+        (lambda d: floquet(d, d // 3 + 1, 0.005, 1), False),
+        (lambda d: without_coordinates(d, 4), True),
+        (lambda d: without_coordinates(d, d), True),
+        (lambda d: without_coordinates(d, d + 1), False),
+        (lambda d: without_coordinates(d, 4 + d % 2), False),
+    ],
+)
+def test_circuits_are_joined_by_their_own_rounds_and_not_their_models_layers(
+    tmp_path: Path, make: Callable[[int], stim.Circuit], is_joined: bool
+) -> None:
+    for d in (6, 9, 12):
+        make(d).to_file(tmp_path / f"d={d}.stim")
+    sweep = Sweep(tmp_path, {"circuit": "*.stim", "metadata": "auto", "max_errors": 20}, seed=1)
+    sweep.run(None, "--plots=false")
+    summary = summary_of(sweep.out)
+    assert len(summary["suppression"]) == is_joined != ("neither one length" in str(summary["unsupported"]))
+
+
+def test_spaces_after_commas_change_no_name(tmp_path: Path) -> None:
+    header = "shots,errors,discards,seconds,decoder,strong_id,json_metadata"
+    (tmp_path / "a.csv").write_text(f"{header}\n10,1,0,1,x,a,null\n20, 1, 0, 1, x, a, null\n")
+    assert [(point.decoder, point.shots) for point in read_points([tmp_path / "a.csv"])] == [("x", 30)]
 
 
 @pytest.mark.parametrize("key", ["fidelity", "T1"])

@@ -11,7 +11,10 @@ import stim
 
 from floquet import floquet
 from harness import release
+from seamgrid._merge import read_points
 from sweeping import Sweep
+from test_analysis_claims import summary_of
+from test_analysis_identity import write
 
 
 def bursts() -> stim.Circuit:
@@ -114,3 +117,62 @@ def test_what_was_counted_alike_goes_on(
     (row,) = sweep.stats()
     assert (row.strong_id, row.decoder, row.shots) == (old.strong_id, f"seamgrid-{decoder}", 400)
     assert row.custom_counts[f"versus:seamgrid-{rival}:shots"] == 100
+
+
+def test_a_compared_rule_keeps_its_shots_under_its_new_name(tmp_path: Path) -> None:
+    run_by("c689fd7a", sweep_of(tmp_path, hubs(), compare_with="plain"))
+    sweep = sweep_of(tmp_path, hubs(), compare_with="plain", max_shots=400)
+    sweep.run(None, "--plots=false")
+    counts = sweep.stats()[0].custom_counts
+    assert {key: n for key, n in counts.items() if key.endswith(":shots")} == {
+        "versus:seamgrid-plain-4:shots": 400
+    }
+
+
+def of_sizes(folder: Path, circuits: dict[int, stim.Circuit], **keys: object) -> Sweep:
+    files = [f"d={d}.stim" for d in circuits]
+    sweep = Sweep(folder, {"circuit": files, "metadata": "auto", "max_errors": 20, **keys}, seed=2**40)
+    for name, circuit in zip(files, circuits.values(), strict=True):
+        circuit.to_file(folder / name)
+    return sweep
+
+
+def fitted(*sources: Path) -> list[list[int]]:
+    return [fit["code_distances"] for fit in summary_of(*sources)["suppression"]]
+
+
+def repetition(d: int, rounds: int) -> stim.Circuit:
+    return stim.Circuit.generated(
+        "repetition_code:memory", distance=d, rounds=rounds, after_clifford_depolarization=0.03
+    )
+
+
+@pytest.mark.parametrize("rule", ["correlated", "ensemble"])
+def test_one_releases_family_has_one_curve_whatever_its_names(tmp_path: Path, rule: str) -> None:
+    circuits = {d: floquet(d, 3, 0.002, 1) for d in (3, 6)}
+    if rule == "ensemble":
+        circuits = {3: far_heralds(), 5: repetition(5, 8)}
+    sweep = of_sizes(tmp_path, circuits, rule=rule, **({"rounds_per_shot": 8} if rule == "ensemble" else {}))
+    sweep.run(None, "--plots=false")
+    assert len({row.decoder for row in sweep.stats()}) == 2
+    assert fitted(sweep.out) == fitted(write(tmp_path / "bare.csv", sweep.stats())) == [list(circuits)]
+
+
+@pytest.mark.parametrize(
+    "make", [lambda d: floquet(d, 2, 0.005, 3), lambda d: repetition(d, 3)], ids=["changed", "alike"]
+)
+def test_files_from_before_and_after_matching_share_a_curve_only_once_they_are_run_again(
+    tmp_path: Path, make: Callable[[int], stim.Circuit]
+) -> None:
+    sweeps = [
+        of_sizes(tmp_path / user, {d: make(d)}, user=user) for user, d in (("ada", 6), ("bob", 9), ("cy", 6))
+    ]
+    old, new, same = sweeps
+    rows = [run_by("843e18f" if sweep is old else "c689fd7a", sweep) for sweep in sweeps]
+    bare = [write(tmp_path / f"{i}.csv", [row]) for i, row in enumerate(rows)]
+    assert fitted(old.out, new.out) == fitted(*bare[:2]) == []
+    assert len(read_points(bare[::2])) == 2
+    assert fitted(same.out, new.out) == fitted(*bare[1:]) == [[6, 9]]
+    for sweep in (old, new):
+        sweep.run(None, "--plots=false")
+        assert fitted(old.out, new.out) == [[6, 9]]

@@ -8,7 +8,8 @@ from dataclasses import dataclass, replace
 from itertools import pairwise, product
 from pathlib import PurePosixPath
 
-from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of
+from seamgrid._history import MATCHING_RELEASE
+from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of, version_of
 
 # These tell the curves of one panel apart.
 _CURVE_KEYS = ("d", "rounds", "core", "buffer")
@@ -153,25 +154,65 @@ def beside_each_other(points: Sequence[Point]) -> list[Point]:
     return placed
 
 
-def mixed_lengths(points: Sequence[Point]) -> list[tuple[float, int]]:
-    """The distances and layers of the files that state no rounds, unless those can be one kind of shot.
+def _follow_the_distance(lengths: list[tuple[float, int]]) -> bool:
+    """Whether they are one multiple of it, or a multiple of its half that is rounded up. They are sorted."""
+    slope = lengths[-1][1] / lengths[-1][0]
+    return all(math.isclose(length, slope * d) for d, length in lengths) or all(
+        length == math.ceil(math.floor(2 * slope) * d / 2) for d, length in lengths
+    )
 
-    That is one length, or a multiple of the distance. Layers may be two rounds thick, and a shot's ends may
-    add or take up to two.
-    """
-    files = [point for point in points if point.rounds is None and point.evidence]
+
+def _mixed_lengths(points: Sequence[Point]) -> str:
+    """The lengths of the files that state no rounds, unless they have one, or a multiple of the distance."""
+    files = [point for point in points if point.rounds is None and point.evidence and point.layers]
     has_distances = is_numeric(files, "d") and all(d > 0 for d in values_of(files, "d"))
-    lengths = sorted({(p.metadata["d"] if has_distances else 1, p.layers) for p in files if p.layers})
-    if len({layers for _, layers in lengths}) <= 1:
-        return []
-    last_d, last = lengths[-1]
-    for ends in range(-2, 3):
-        slope = (last - ends) / last_d
-        if all(math.isclose(layers - ends, slope * d) for d, layers in lengths) or all(
-            layers - ends == math.ceil(math.floor(2 * slope) * d / 2) for d, layers in lengths
-        ):
-            return []
-    return lengths
+    distances = [point.metadata["d"] if has_distances else 1 for point in files]
+    repeats = [point.history.repeats for point in files]
+    # A circuit that takes fresh qubits for each round measures each once, however long it is.
+    known = {"rounds of measurements": repeats} if all(repeats) and set(repeats) != {1} else {}
+    if all(steps := [point.history.steps for point in files]):
+        known["steps in time"] = steps
+    known = known or {"layers": [point.layers or 0 for point in files]}
+    if all(len(set(lengths)) <= 1 for lengths in known.values()):
+        return ""
+    by_unit = {unit: sorted(set(zip(distances, lengths, strict=True))) for unit, lengths in known.items()}
+    has_one_each = all(len(lengths) == len(set(distances)) for lengths in by_unit.values())
+    if has_one_each and any(map(_follow_the_distance, by_unit.values())):
+        return ""
+    unit = next(unit for unit, lengths in known.items() if len(set(lengths)) > 1)
+    return f"{unit} are " + ", ".join(f"{length} at d = {d}" for d, length in by_unit[unit][:6])
+
+
+def why_apart(points: Sequence[Point]) -> str:
+    """Why these may be no one curve, though their settings and decoder agree, or ""."""
+    if lengths := _mixed_lengths(points):
+        measure = "run them again and give their directory, " if lengths.startswith("layers") else ""
+        return (
+            f"its files' {lengths}, which is neither one length nor a multiple of d: {measure}state their "
+            "rounds, or leave some out"
+        )
+    files = [point for point in points if "noise_id" in point.metadata and version_of(point.decoder) == 2]
+    early = next((point for point in files if point.history.ends_before_matching), None)
+    if early and any(point.history.releases == {MATCHING_RELEASE} for point in files):
+        return (
+            f"{early.origin} may be from before release 0.3.0, which decodes some files better, and others "
+            "aren't: run their workloads again, which keeps the counts that hold, and give their directories"
+        )
+    return ""
+
+
+def _under_newest_rules(family: list[Point]) -> list[Point]:
+    """A version of a rule may change only a family's larger models. It then gives the others' counts too."""
+    versions = defaultdict(set)
+    for point in family:
+        versions[point.decoder[:-1]].add(version_of(point.decoder))
+
+    def renamed(point: Point) -> Point:
+        rule, own = point.decoder[:-1], version_of(point.decoder)
+        newer = [version for version in versions[rule] if 0 < own < version <= point.history.holds_to]
+        return replace(point, decoder=f"{rule}{max(newer)}") if newer else point
+
+    return [renamed(point) for point in family]
 
 
 def rivals(points: Iterable[Point]) -> list[list[Point]]:
@@ -208,7 +249,7 @@ def _with_sets_of_files(family: list[Point]) -> list[Point]:
 
 def families(points: Iterable[Point]) -> list[list[Point]]:
     """Points whose settings have the same keys, and so can share axes."""
-    return [_with_sets_of_files(family) for family in _families(points)]
+    return [_with_sets_of_files(_under_newest_rules(family)) for family in _families(points)]
 
 
 def swept_key(family: Sequence[Point]) -> str:

@@ -262,7 +262,10 @@ def fit_suppression(points: Sequence[Point]) -> Suppression:
         errors = float(point.evidence)
         # The count that would be as precise, were no two flips to cancel.
         if point.errors >= 3 * _LEAST_ERRORS:
-            errors = (2 * Z_95 / math.log(rate.high / rate.low)) ** 2
+            radius = math.log(rate.high / rate.low) / 2
+            if point.is_bounded_only and unit == "round":
+                radius = math.log(max(rate.high / rate.value, rate.value / rate.low))
+            errors = (Z_95 / radius) ** 2
         exposure = errors / rate.value if errors else point.shots * ((unit == "round" and point.rounds) or 1)
         counts.append(Count(point.code_distance, errors, exposure, point.metadata["d"], bool(point.runs)))
     if len(measured(counts)) < 2:

@@ -5,11 +5,14 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import reduce
+from operator import or_
 from pathlib import Path
 
 import sinter
 
 from seamgrid import _core
+from seamgrid._history import History
 from seamgrid._points import EARLIER_SPLITTING, Point, Runs, grouped
 from seamgrid._sources import Source, check_independent, read_source
 
@@ -45,6 +48,8 @@ def _total(points: Sequence[Point]) -> Point:
         observable_errors=dict(by_observable),
         gap_counts=dict(sum((Counter(point.gap_counts) for point in points), Counter[str]())),
         runs=_all_runs(points),
+        may_hide_observables=all(point.may_hide_observables for point in points),
+        history=reduce(or_, (point.history for point in points)),
     )
 
 
@@ -52,18 +57,21 @@ def _experiment(point: Point) -> str:
     """The same for points that differ only in their user, or in where equal noise was read from."""
     apart = ("user", "file", "noise_id") if "noise_id" in point.metadata else ("user",)
     metadata = {key: value for key, value in point.metadata.items() if key not in apart}
+    model = [point.circuit, not point.experiment and point.history.ends_before_matching]
     return json.dumps(
-        [point.decoder, point.estimator, metadata, "noise_id" in point.metadata and point.circuit],
+        [point.decoder, point.estimator, metadata, "noise_id" in point.metadata and model],
         sort_keys=True,
     )
 
 
-def _with_experiments(sources: Sequence[Source]) -> Iterator[tuple[sinter.TaskStats, str]]:
+def _with_experiments(sources: Sequence[Source]) -> Iterator[tuple[sinter.TaskStats, History, str]]:
     """All rows, each with its id's experiment if known, or "". A `noise_id` then gets its length."""
     by_noise = defaultdict(list)
     for noise_id, experiment in sorted(set().union(*(source.experiments for source in sources))):
         by_noise[noise_id.partition("-")[0]].append((noise_id, experiment))
-    for alike in (alike for source in sources for alike in source.rows.values()):
+    for alike, history in (
+        (rows, source.histories[key]) for source in sources for key, rows in source.rows.items()
+    ):
         given = alike[0].json_metadata if isinstance(alike[0].json_metadata, dict) else {}
         for noise_id, experiment in by_noise[str(given.get("noise_id")).partition("-")[0]]:
             if _core.strong_id(experiment, json.dumps(given)) == alike[0].strong_id:
@@ -71,20 +79,21 @@ def _with_experiments(sources: Sequence[Source]) -> Iterator[tuple[sinter.TaskSt
                 for row in alike:
                     yield (
                         row.with_edits(strong_id=strong_id, json_metadata=given | {"noise_id": noise_id}),
+                        history,
                         experiment,
                     )
                 break
         else:
-            yield from ((row, "") for row in alike)
+            yield from ((row, history, "") for row in alike)
 
 
-def _counted(rows: Sequence[sinter.TaskStats], experiment: str) -> Point:
+def _counted(rows: Sequence[sinter.TaskStats], history: History, experiment: str) -> Point:
     """The sum of one id's rows."""
     points = [Point.from_row(row) for row in rows]
     decoders = {re.sub(r"(-[0-9a-f]{6})+$", "", _OURS.sub(r"\g<rule>", row.decoder)) for row in rows}
     if len(decoders) > 1 or any(row.json_metadata != rows[0].json_metadata for row in rows):
         raise ValueError(f"rows of the strong_id {rows[0].strong_id:.16} differ in their decoder or metadata")
-    return replace(_total(points), experiment=experiment)
+    return replace(_total(points), history=history, experiment=experiment)
 
 
 def read_points(paths: Sequence[Path]) -> list[Point]:
@@ -92,10 +101,16 @@ def read_points(paths: Sequence[Path]) -> list[Point]:
     sources = [read_source(path) for path in paths]
     check_independent(sources)
     rows = defaultdict(list)
-    for row, experiment in _with_experiments(sources):
+    histories: dict[tuple[str, str], History] = defaultdict(History)
+    for row, history, experiment in _with_experiments(sources):
         rows[row.strong_id, experiment].append(row)
-    counted = [_counted(alike, experiment) for (_, experiment), alike in rows.items()]
-    estimates = (point for source in sources for point in source.estimates.values())
+        histories[row.strong_id, experiment] |= history
+    counted = [_counted(alike, histories[key], key[1]) for key, alike in rows.items()]
+    estimates = (
+        replace(point, history=source.histories[key])
+        for source in sources
+        for key, point in source.estimates.items()
+    )
     pooled = [
         _total(same)
         for same in grouped(

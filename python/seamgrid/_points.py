@@ -12,6 +12,7 @@ from typing import Any, TypeGuard, TypeVar
 import sinter
 
 from seamgrid import _core
+from seamgrid._history import History
 
 K = TypeVar("K")
 
@@ -28,6 +29,12 @@ _ORIGIN_KEYS = ("user", "file", "noise_id", "decoding_id", "observables")
 def is_number(value: object) -> TypeGuard[float]:
     """Of a size that can be fitted and plotted, so neither infinite nor NaN."""
     return isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 1e300
+
+
+def version_of(decoder: str) -> int:
+    """Of a rule's name. 0 for another decoder's, and for that of a point that is superseded."""
+    named = re.fullmatch("seamgrid-[a-z]+-([0-9])", decoder)
+    return int(named[1]) if named else 0
 
 
 def _count(value: object) -> int | None:
@@ -79,7 +86,9 @@ class Point:
     runs: Runs | None = None  # If its rate is estimated. It then has no shots.
     discards: int = 0
     experiment: str = ""  # All that a file's `strong_id` covers but its metadata, if that is known.
-    observables_beside: int = 1  # The most that other rows of its settings show.
+    observables_beside: int = 0  # The most that other rows of its settings show.
+    may_hide_observables: bool = False  # Its row is of a program that doesn't say if there are several.
+    history: History = field(default_factory=History)
 
     @staticmethod
     def from_row(row: sinter.TaskStats) -> "Point":
@@ -107,6 +116,7 @@ class Point:
             by_gap,
             row.strong_id,
             discards=row.discards,
+            may_hide_observables=not any(key.startswith("run:") for key in row.custom_counts),
         )
 
     @staticmethod
@@ -171,12 +181,12 @@ class Point:
 
     @property
     def observables(self) -> int:
-        """As far as anything shows. A sweep's row names them if it has several."""
+        """0 if nothing shows them. A sweep's row names them if it has several."""
         if stated := _count(self.metadata.get("observables")):
             return min(stated, 4096)
         if self.observable_errors:
             return min(1 + max(int(key[1:]) for key in self.observable_errors), 4096)
-        return 1 if self.is_a_sweeps else self.observables_beside
+        return 1 if self.is_a_sweeps else self.observables_beside or int(not self.may_hide_observables)
 
     @property
     def is_a_sweeps(self) -> bool:
@@ -185,7 +195,7 @@ class Point:
         return has_source and "user" in self.metadata
 
     def _rate_with(self, rounds: int | None) -> _core.ErrorRate:
-        observables = self.observables
+        observables = self.observables or 1
         if self.runs:
             return _core.split_rate(self.runs.count, self.runs.total, self.runs.norm, rounds, observables)
         counts = list(self.observable_errors.values())
@@ -198,13 +208,19 @@ class Point:
     @cached_property
     def _extremes(self) -> list[_core.ErrorRate]:
         """The rates if the most flips cancel and if the fewest do, unless its observables were counted."""
-        if self.observable_errors or not self.errors or not 1 < self.observables <= MOST_COUNTED_OBSERVABLES:
+        observables = self.observables or MOST_COUNTED_OBSERVABLES
+        if self.observable_errors or not self.errors or not 1 < observables <= MOST_COUNTED_OBSERVABLES:
             return []
-        in_random_sets = [math.ceil(self.errors / (2 - 2 ** (1 - self.observables)))] * self.observables
+        in_random_sets = [math.ceil(self.errors / (2 - 2 ** (1 - observables)))] * observables
         return [
             _core.error_rate(self.shots, self.errors, counts, self.rounds, len(counts))
             for counts in ([self.errors], in_random_sets)
         ]
+
+    @property
+    def is_bounded_only(self) -> bool:
+        """Its rate per round may lie anywhere in its interval, however many shots it has."""
+        return bool(self._extremes)
 
     @property
     def has_uncorrected_shots(self) -> bool:

@@ -16,7 +16,8 @@ from typing import Any
 import sinter
 
 from seamgrid import _core
-from seamgrid._points import Point
+from seamgrid._history import History, histories
+from seamgrid._points import Point, version_of
 
 # A sweep's row has the shots of a run from the first number up to the second.
 _LABEL = re.compile(r"run:([^:]*):(\d+)-(\d+)")
@@ -35,6 +36,7 @@ class Source:
     # Each file's `noise_id` with its length, and all else that its `strong_id` covers but the metadata.
     experiments: set[tuple[str, str]]
     estimates: dict[str, Point]  # By `strong_id`. No row has them.
+    histories: dict[str, History]  # By `strong_id`.
 
 
 def _read_rows(stats: Path, is_sweeps: bool) -> list[sinter.TaskStats]:
@@ -48,7 +50,8 @@ def _read_rows(stats: Path, is_sweeps: bool) -> list[sinter.TaskStats]:
     header, *lines = io.StringIO(content.decode("utf-8-sig"), newline=None)
     sinter.read_stats_from_csv_files(io.StringIO(header))  # It refuses any other format.
     lines = [line for line in lines if line.strip(", \n")]  # A spreadsheet saves an empty row as commas.
-    return [row for line in lines for row in sinter.read_stats_from_csv_files(io.StringIO(header + line))]
+    rows = (row for line in lines for row in sinter.read_stats_from_csv_files(io.StringIO(header + line)))
+    return [row.with_edits(decoder=row.decoder.strip(), strong_id=row.strong_id.strip()) for row in rows]
 
 
 def read_source(path: Path) -> Source:
@@ -64,10 +67,11 @@ def read_source(path: Path) -> Source:
         rows = defaultdict(list)
         for row in _read_rows(stats, is_sweeps=bool(tallies)):
             rows[row.strong_id].append(row)
+        records = beside("run.json").get("runs", [])
         return Source(
             path,
             dict(rows),
-            {(run["seed"], run["run"]) for run in beside("run.json").get("runs", [])},
+            {(run["seed"], run["run"]) for run in records},
             {
                 (point["metadata"]["noise_id"], point["experiment"])
                 for point in tallies.get("points", {}).values()
@@ -78,6 +82,14 @@ def read_source(path: Path) -> Source:
                 for key, point in tallies.get("points", {}).items()
                 if "split" in point
             },
+            histories(
+                records,
+                (
+                    (key, version_of(row.decoder), {run for run, *_ in labels_of(row)})
+                    for key, alike in rows.items()
+                    for row in alike
+                ),
+            ),
         )
     except FileNotFoundError:
         raise ValueError(

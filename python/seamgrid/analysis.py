@@ -22,10 +22,10 @@ from seamgrid._curves import (
     across_distances,
     beside_each_other,
     families,
-    mixed_lengths,
     panels,
     rivals,
     swept_key,
+    why_apart,
 )
 from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
 from seamgrid._fits import Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
@@ -56,15 +56,6 @@ def _check_one_circuit_a_setting(points: Sequence[Point]) -> None:
         )
 
 
-def _check_one_kind_of_shot(points: Sequence[Point]) -> None:
-    if lengths := mixed_lengths(points):
-        found = ", ".join(f"{layers} layers at d = {d}" for d, layers in lengths[:6])
-        raise Unsupported(
-            f"its files have {found}, which is neither one length nor a multiple of d: state their rounds, "
-            "or leave some out"
-        )
-
-
 @dataclass
 class FittedPanel(Generic[Fit]):
     panel: Panel
@@ -75,7 +66,8 @@ class FittedPanel(Generic[Fit]):
         for label, points in groups.items():
             try:
                 _check_one_circuit_a_setting(points)
-                _check_one_kind_of_shot(points)
+                if why := why_apart(points):
+                    raise Unsupported(why)
                 self.fits[label] = fit(points)
             except Unsupported as reason:
                 self.unsupported[label] = str(reason)

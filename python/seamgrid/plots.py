@@ -23,7 +23,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, NullFormatter
 
-from seamgrid._curves import Panel, families, mixed_lengths, panels, swept_key
+from seamgrid._curves import Panel, families, panels, swept_key, why_apart
 from seamgrid._points import Point, grouped, values_of
 from seamgrid._sources import read_source
 
@@ -108,7 +108,7 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
         colors[label] = colormaps["viridis"](
             0.85 * settings.index(setting_of[label]) / max(len(settings) - 1, 1)
         )
-        is_joined = is_numeric and not mixed_lengths(curve)
+        is_joined = is_numeric and not why_apart(curve)
         style = {"color": colors[label], "linestyle": line if is_joined else "none", "marker": marker}
         shown = label if len(decoders) > 1 or not setting_of[label] else setting_of[label].removesuffix(", ")
         _draw_curve(axes, {point: xs[point] for point in curve}, unit, shown, **style)

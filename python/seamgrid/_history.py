@@ -1,0 +1,67 @@
+"""What a source's runs and labels show of each point, beyond its metadata."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+# Releases, by their minor numbers. This one first matched Floquet codes, under the name of the old rule.
+MATCHING_RELEASE = 3
+# From this one on, a row's decoder has the version that last changed its counts.
+NAMING_RELEASE = 4
+_RULES_OF_RELEASE = {MATCHING_RELEASE - 1: 2, MATCHING_RELEASE: 4, NAMING_RELEASE: 6}
+_LEAST_FRESH_SEED = 2**32
+
+
+@dataclass(frozen=True)
+class History:
+    releases: frozenset[int] = frozenset()  # That have run it. Unknown runs with labels count as 0.3.0's.
+    holds_to: int = 0  # The newest version of the rules that is known to give its counts.
+    repeats: int = 0  # These two measure a file's length, as in run.json. 0 if unknown.
+    steps: int = 0
+
+    def __or__(self, other: "History") -> "History":
+        return History(
+            self.releases | other.releases,
+            max(self.holds_to, other.holds_to),
+            self.repeats or other.repeats,
+            self.steps or other.steps,
+        )
+
+    @property
+    def ends_before_matching(self) -> bool:
+        return max(self.releases, default=MATCHING_RELEASE) < MATCHING_RELEASE
+
+
+def _of_run(record: Mapping[str, Any]) -> History:
+    is_early = record.get("versions", {}).get("seamgrid", "").startswith(("0.1.", "0.2."))
+    release = NAMING_RELEASE if "entries" in record else MATCHING_RELEASE - is_early
+    return History(frozenset({release}), _RULES_OF_RELEASE[release])
+
+
+def histories(
+    records: Iterable[Mapping[str, Any]], rows: Iterable[tuple[str, int, set[str]]]
+) -> dict[str, History]:
+    """By `strong_id`. `records` are run.json's. A row is its id, its version and its labels' runs."""
+    found: dict[str, History] = defaultdict(History)
+    of_run = {}
+    for record in records:
+        run = of_run[f"{record['seed']}.{record['run']}"] = _of_run(record)
+        for entry in record.get("entries", ()):
+            found[entry["strong_id"]] |= run | History(
+                repeats=entry.get("repeats", 0), steps=entry.get("steps", 0)
+            )
+    by_run = defaultdict(set)
+    for strong_id, version, labels in rows:
+        if not labels:
+            found[strong_id] |= History(frozenset({MATCHING_RELEASE - 1}))
+        for label in labels:
+            by_run[label].add((version, strong_id))
+    for label, points in by_run.items():
+        # One release counted all of a run's points. But users choose the same seeds again.
+        seed = label.partition(".")[0]
+        is_one_run = seed.isdecimal() and int(seed[:20]) >= _LEAST_FRESH_SEED
+        holds_to = min(max(points)[0], _RULES_OF_RELEASE[NAMING_RELEASE if is_one_run else MATCHING_RELEASE])
+        for _, strong_id in points:
+            found[strong_id] |= of_run.get(label, History(frozenset({MATCHING_RELEASE}), holds_to))
+    return found
