@@ -11,4 +11,4 @@ A model of ratios has no place for rivals, so `Decoder` refuses the gaps of such
 
 **Cost:** Such a graph is compiled twice, so that stored streams resume. A rival as light as its edge counts as half as likely, as in an error model.
 
-**Left open:** A stream of such a model of ratios can't know that it lacks rivals, and still gives its gaps. That needs a new version of those models.
+Models of ratios [got rivals later](bug-a_stream_of_ratios_gives_no_wrong_infinite_gap.md), which ended that refusal.

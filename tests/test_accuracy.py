@@ -51,7 +51,7 @@ def test_errors_beside_pymatchings(circuit: stim.Circuit) -> None:
     assert ours["plain"] < 1.35 * default
     assert ours["correlated"] < min(default, 1.15 * correlated)
     assert ours["accurate"] < 1.08 * correlated
-    assert ours["ensemble"] < min(0.9 * correlated, ours["accurate"])
+    assert ours["ensemble"] < 0.9 * min(correlated, ours["accurate"])
 
 
 @pytest.mark.parametrize("rule", RULES)

@@ -482,7 +482,7 @@ def test_parallel_columns_with_other_faults_bound_the_gap(strategy, weight):
     assert np.isfinite(decoder.decode_batch([[0], [1]], return_gaps=True)[1]).all()
 
 
-def test_edges_to_two_boundary_nodes_bound_the_gap_or_are_refused():
+def test_edges_to_two_boundary_nodes_bound_the_gap():
     decoder = sg.Decoder()
     decoder.add_edge(0, 1, 0, 1)
     decoder.add_edge(0, 2, None, 2)
@@ -491,5 +491,31 @@ def test_edges_to_two_boundary_nodes_bound_the_gap_or_are_refused():
     assert (predictions.tolist(), gaps[0, 0]) == ([[0], [1]], pytest.approx(3 * gaps[1, 0], rel=0.1))
     assert np.isfinite(gaps).all()
     decoder.add_edge(0, 3, None, 10)
-    with pytest.raises(sg.Error, match="no gaps if parallel edges differ"):
-        decoder.decode_batch([[0] * 4], return_gaps=True)
+    assert np.isfinite(decoder.decode_batch([[0] * 4], return_gaps=True)[1]).all()
+
+
+@pytest.mark.parametrize("strategy", ["smallest-weight", "independent", "keep-original"])
+def test_a_model_of_ratios_has_an_infinite_gap_just_if_no_errors_defeat_it(strategy):
+    random, errors = np.random.default_rng(1), np.arange(128)[:, None] >> np.arange(7) & 1
+    finite = 0
+    for _ in range(100):
+        checks = np.array([np.isin(range(4), random.integers(4, size=2)) for _ in range(7)], int).T
+        faults, weights = random.random((2, 7)) < 0.2, random.permutation([0, 1, -2, 3, 10, 50, 1e30])
+        decoder = sg.Decoder(
+            checks, weights, faults_matrix=faults, merge_strategy=strategy, use_virtual_boundary_node=True
+        )
+        shots = errors @ checks.T % 2
+        can_fail = (errors[~shots.any(axis=1)] @ faults.T % 2).any(axis=0)
+        _, gaps = sg.Decoder(decoder.model).decode_batch(shots, return_gaps=True)
+        assert (np.isfinite(gaps) == can_fail).all()
+        finite += can_fail.sum()
+    assert 50 < finite < 190
+
+
+def test_a_rivals_gap_by_ratios_is_that_of_a_path_as_heavy():
+    rival, path = (
+        sg.Decoder(checks, [1, 7, 10, 0], faults_matrix=[[1, 0, 0, 0]], use_virtual_boundary_node=True)
+        for checks in ([[1, 1, 0, 0], [0, 0, 1, 0], [0, through, 0, 1]] for through in (0, 1))
+    )
+    shots = [[0, 0, 0], [1, 0, 0]]
+    assert np.array_equal(*(each.decode_batch(shots, return_gaps=True)[1] for each in (rival, path)))

@@ -330,7 +330,7 @@ class DecodableGraph:
 
     @functools.cached_property
     def scale(self) -> float | None:
-        """From its weights to log-odds. None if it is decoded by their ratios, in a model without rivals."""
+        """From its weights to log-odds. None if it is decoded by their ratios."""
         return 1 if self.origin else _scale_to_log_odds(edge.weight for edge in self.edges.values())
 
     def compile(self) -> Model:
@@ -343,7 +343,10 @@ class DecodableGraph:
     def _compile(self) -> Model:
         if self.scale is not None:
             return Model.from_detector_error_model("\n".join(self._error_model_lines(self.scale)))
-        edges = [(*key, edge.weight, self._observables(edge)) for key, edge in self.edges.items()]
+        edges = [
+            (*key, edge.weight, self._observables(edge), self._rivals(edge))
+            for key, edge in self.edges.items()
+        ]
         return Model(compile_ratios(self.num_nodes, self.num_fault_ids * self.has_observables, edges))
 
     def sums(self) -> EdgeSums:
@@ -355,6 +358,9 @@ class DecodableGraph:
 
     def _observables(self, edge: Edge) -> list[int]:
         return list(edge.fault_ids) if self.has_observables else []
+
+    def _rivals(self, edge: Edge) -> list[tuple[list[int], float]]:
+        return sorted((sorted(ids), weight) for ids, weight in edge.rivals) if self.has_observables else []
 
     def _error_model_lines(self, scale: float) -> Iterator[str]:
         for node, place in self.origin.coordinates.items() if self.origin else ():

@@ -292,16 +292,6 @@ class Decoder(GraphMethods):
         predicts = not self._is_from_graph or self._decodable.has_observables
         if finds_gaps and not predicts:
             raise _core.Error("this graph has too many fault ids for gaps; give only the observables ids")
-        if (
-            finds_gaps
-            and self._is_from_graph
-            and self._decodable.has_rivals
-            and self._decodable.scale is None
-        ):
-            raise _core.Error(
-                "a graph with far-spread weights has no gaps if parallel edges differ in their fault ids; "
-                "give it as a detector error model"
-            )
         sums = None
         if weighs or not predicts:
             sums = self._sums = self._sums or self._decodable.sums()

@@ -34,8 +34,7 @@ GapDecoder::GapDecoder(std::shared_ptr<const GapGraph> graph)
       whole_(model_.observables(0).size()),
       predicted_(whole_.size()),
       scratch_(graph_) {
-  if (model_.version() == kRatiosVersion)
-    search_by_ratios_.emplace(model_, graph_.kernel_model.ratios_graph());
+  if (model_.has_ratios()) search_by_ratios_.emplace(model_);
   steps_.kernel().observe([this](const HalfPass& pass, const kernel::State& state) { observe(pass, state); });
 }
 

@@ -22,7 +22,7 @@ size_t aligned(size_t size) { return (size + kAlignment - 1) / kAlignment * kAli
 
 Blob build_sections(const Model& model, InstructionSet instructions) {
   std::array<Bytes, 3> sections;
-  if (model.version() == kRatiosVersion) sections = {ratios::build_tables(model), build_check_tables(model)};
+  if (model.has_ratios()) sections = {ratios::build_tables(model), build_check_tables(model)};
   if (model.suits_kernel())
     sections = {kernel::build_tables(model, instructions), build_check_tables(model),
                 build_junction_tables(model)};

@@ -112,7 +112,7 @@ std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab&
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
                                                     RoundsView defects, const CheckIn& check_in,
                                                     Shifts shifts) {
-  if (model.version() == kRatiosVersion) throw Error("the reference decodes no graph by its ratios");
+  if (model.has_ratios()) throw Error("the reference decodes no graph by its ratios");
   if (model.version() == 1) return reference::run_version_1(model, rule, slab, defects);
   const SlabGraph graph(model, slab);
   Results results(graph);

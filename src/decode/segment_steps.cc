@@ -297,7 +297,7 @@ void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span
     if (!is_corrected) out.carried.emplace();
     done(next++, is_corrected);
   };
-  if (model.model().version() == kRatiosVersion) {
+  if (model.model().has_ratios()) {
     for (const auto& [segment, defects] : segments) {
       std::optional<WholeEdges> edges = state_->decode_by_ratios(model, segment.window, defects);
       take(edges ? &*edges : nullptr);

@@ -31,7 +31,9 @@ constexpr uint32_t kSteeredVersion = 5;
 /// That of a model whose backers the earlier versions neglect (model/revised.h). It has the arrays of version
 /// 2. Its half-passes may match, and its rounds may give other weights.
 constexpr uint32_t kRevisedVersion = 6;
-constexpr uint32_t kHighestModelVersion = kRevisedVersion;
+/// kRatiosVersion, for a graph that has rivals.
+constexpr uint32_t kRatiosWithRivalsVersion = 7;
+constexpr uint32_t kHighestModelVersion = kRatiosWithRivalsVersion;
 
 /// What a model's rounds say besides their defects.
 enum class Steering : uint32_t {
@@ -99,7 +101,8 @@ struct Backer {
 struct Rival {
   EdgeIndex edge;
   uint32_t observables;
-  uint32_t weight;  ///< kMinWeight to kMaxWeight.
+  /// kMinWeight to kMaxWeight. In a model of ratios it is a stored ratio, and its edge is absent.
+  uint32_t weight;
 };
 
 /// Version 1: if an edge is in the first pass's correction, the second pass lowers this one to `weight`.
@@ -221,7 +224,8 @@ class Model {
 
   /// One of those above, or 1 for a model that release 1 compiled, which only the reference decodes.
   uint32_t version() const { return version_; }
-  bool suits_kernel() const { return version_ != 1 && version_ != kRatiosVersion; }
+  bool has_ratios() const { return version_ == kRatiosVersion || version_ == kRatiosWithRivalsVersion; }
+  bool suits_kernel() const { return version_ != 1 && !has_ratios(); }
   /// Whether it has kMatchedVersion, or is revised from a model whose half-passes match.
   bool is_matched() const { return is_matched_; }
   /// Whether several units can share one of its windows.

@@ -49,6 +49,15 @@ std::map<double, float> find_ratios(std::span<const WeightedEdge> edges) {
   return ratios;
 }
 
+/// For a size that no edge need have. It changes no edge's ratio, so it is kept between its neighbours'.
+float ratio_among(const std::map<double, float>& ratios, double size) {
+  const auto next = ratios.upper_bound(size);
+  if (next == ratios.begin() || std::prev(next)->first == 0) return size == 0 ? 0 : 1;
+  const auto [lighter, ratio] = *std::prev(next);
+  return static_cast<float>(
+      std::min<double>(size / lighter * ratio, next == ratios.end() ? kMaxRatio : next->second));
+}
+
 /// Its detectors are in their own order, and all in one part.
 KindArrays round_without_edges(uint32_t detectors) {
   std::vector<uint32_t> numbers(detectors);
@@ -76,28 +85,36 @@ Model compile_ratios(UnitlessGraph graph) {
   const std::map<double, float> ratios = find_ratios(graph.edges);
   ObservableSets sets;
   KindArrays kind = round_without_edges(graph.detectors);
-  for (auto& [low, high, weight, observables] : graph.edges) {
-    SG_CHECK(weight < INFINITY && std::ranges::all_of(observables, [&](uint32_t observable) {
-               return observable < graph.observables;
-             }));
+  const auto number = [&](std::vector<uint32_t>& flips) {
+    SG_CHECK(flips.empty() || std::ranges::max(flips) < graph.observables);
+    return sets.number(flips);
+  };
+  for (auto& [low, high, weight, observables, rivals] : graph.edges) {
+    SG_CHECK(weight < INFINITY);
+    for (auto& [flips, its_weight] : rivals) {
+      const double size = std::max(std::abs(its_weight), std::isinf(weight) ? 0 : std::abs(weight));
+      kind.rivals.push_back({static_cast<EdgeIndex>(kind.edges.size()), number(flips),
+                             stored_ratio(ratio_among(ratios, size))});
+    }
     if (weight < 0) kind.likely_edges.push_back(kind.edges.size());
     kind.edges.push_back({.from = static_cast<DetectorIndex>(low),
                           .to = static_cast<DetectorIndex>(std::max<int64_t>(high, 0)),
-                          .observables = sets.number(observables),
+                          .observables = number(observables),
                           .far = high < 0 ? Far::kBoundary : Far::kSameRound,
                           .weight = 0,
                           .part = Part::kFirst});
     kind.absent_weights.push_back(std::isinf(weight) ? 0 : stored_ratio(ratios.at(std::abs(weight))));
   }
-  return Model(store_model({.header = {.version = kRatiosVersion,
-                                       .folding = {.head = 1},
-                                       .source_length = 1,
-                                       .observable_count = graph.observables,
-                                       .observable_set_count = sets.size()},
-                            .traits = {.parts = {.present = bit_of(Part::kFirst)}},
-                            .slot_kinds = {0},
-                            .observable_sets = sets.as_words(graph.observables),
-                            .kinds = {std::move(kind)}}));
+  return Model(
+      store_model({.header = {.version = kind.rivals.empty() ? kRatiosVersion : kRatiosWithRivalsVersion,
+                              .folding = {.head = 1},
+                              .source_length = 1,
+                              .observable_count = graph.observables,
+                              .observable_set_count = sets.size()},
+                   .traits = {.parts = {.present = bit_of(Part::kFirst)}},
+                   .slot_kinds = {0},
+                   .observable_sets = sets.as_words(graph.observables),
+                   .kinds = {std::move(kind)}}));
 }
 
 }  // namespace seamgrid

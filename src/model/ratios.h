@@ -25,6 +25,8 @@ struct WeightedEdge {
   int64_t high;   ///< Above `low`, or -1 for the boundary.
   double weight;  ///< Below 0 if the edge is likely, and minus infinity if it is certain.
   std::vector<uint32_t> observables;
+  /// The other observables of parallel edges, each with its weight. See `Rival`.
+  std::vector<std::pair<std::vector<uint32_t>, double>> rivals;
 };
 
 struct UnitlessGraph {
@@ -33,7 +35,7 @@ struct UnitlessGraph {
   std::vector<WeightedEdge> edges;  ///< In any order. No two have the same ends.
 };
 
-/// A model of kRatiosVersion. Throws `Error` past a limit.
+/// A model that `has_ratios`. Throws `Error` past a limit.
 Model compile_ratios(UnitlessGraph graph);
 
 }  // namespace seamgrid

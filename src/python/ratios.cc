@@ -1,5 +1,6 @@
 #include "model/ratios.h"
 
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
@@ -10,9 +11,11 @@ namespace seamgrid {
 namespace {
 
 Model compile(uint64_t detectors, uint32_t observables,
-              const std::vector<std::tuple<int64_t, int64_t, double, std::vector<uint32_t>>>& edges) {
+              const std::vector<std::tuple<int64_t, int64_t, double, std::vector<uint32_t>,
+                                           decltype(WeightedEdge::rivals)>>& edges) {
   UnitlessGraph graph{detectors, observables};
-  for (const auto& [low, high, weight, flips] : edges) graph.edges.push_back({low, high, weight, flips});
+  for (const auto& [low, high, weight, flips, rivals] : edges)
+    graph.edges.push_back({low, high, weight, flips, rivals});
   return compile_ratios(std::move(graph));
 }
 

@@ -20,18 +20,24 @@ Gap gap_of(Length slack) {
 
 }  // namespace
 
-GapSearch::GapSearch(const Model& model, const Graph& graph)
-    : model_(model), graph_(graph), distances_(2 * (graph.detectors() + 1), kNever) {
-  for (DetectorIndex at = 0; at < graph.detectors(); at++) {
-    for (const Arc& arc : graph.arcs(at)) {
-      if (arc.to == kBoundary) boundary_arcs_.emplace_back(arc).to = at;
-    }
+GapSearch::GapSearch(const Model& model)
+    : model_(model), ways_(model.kinds()[0].detectors + 1), distances_(2 * ways_.size(), kNever) {
+  const RoundKind& kind = model.kinds()[0];
+  const auto add = [&](EdgeIndex edge, uint32_t observables, uint32_t stored) {
+    const DetectorIndex from = kind.edges[edge].from;
+    const Way way{arc_of(kind, edge, stored), observables};
+    ways_[from].push_back(way);
+    ways_[std::min(way.to, detectors())].emplace_back(way).to = from;
+  };
+  for (EdgeIndex edge = 0; edge < kind.edges.size(); edge++) {
+    if (kind.absent_weights[edge] != 0) add(edge, kind.edges[edge].observables, kind.absent_weights[edge]);
   }
+  for (const Rival& rival : kind.rivals) add(rival.edge, rival.observables, rival.weight);
   for (uint32_t observable = 0; observable < model.observable_count(); observable++) add_starts(observable);
 }
 
-bool GapSearch::flips(const Arc& arc, uint32_t observable) const {
-  const uint32_t set = model_.kinds()[0].edges[arc.edge].observables;
+bool GapSearch::flips(const Way& arc, uint32_t observable) const {
+  const uint32_t set = arc.observables;
   return set != 0 && (model_.observables(set)[observable / 64] >> observable % 64 & 1) != 0;
 }
 
@@ -39,15 +45,15 @@ bool GapSearch::flips(const Arc& arc, uint32_t observable) const {
 // only if one of its edges disagrees with those sides.
 void GapSearch::add_starts(uint32_t observable) {
   std::vector<DetectorIndex>& starts = starts_.emplace_back(1, kBoundary);
-  std::vector<std::optional<bool>> sides(graph_.detectors());
+  std::vector<std::optional<bool>> sides(detectors());
   std::vector<DetectorIndex> tree;
-  for (DetectorIndex root = 0; root < graph_.detectors(); root++) {
+  for (DetectorIndex root = 0; root < detectors(); root++) {
     if (sides[root]) continue;
     sides[root] = false;
     tree.assign(1, root);
     for (size_t next = 0; next < tree.size(); next++) {
       const DetectorIndex at = tree[next];
-      for (const Arc& arc : graph_.arcs(at)) {
+      for (const Way& arc : ways_[at]) {
         if (arc.to == kBoundary) continue;
         const bool side = sides[at] != flips(arc, observable);
         if (!sides[arc.to]) {
@@ -61,7 +67,7 @@ void GapSearch::add_starts(uint32_t observable) {
 }
 
 Length GapSearch::search(const Clusters& clusters, DetectorIndex start, uint32_t observable, Length bound) {
-  const uint32_t boundary = graph_.detectors();
+  const uint32_t boundary = detectors();
   const auto reach = [&](uint32_t vertex) { return vertex >= boundary ? 0 : clusters.reach(vertex); };
   using Entry = std::pair<Length, uint32_t>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
@@ -79,7 +85,7 @@ Length GapSearch::search(const Clusters& clusters, DetectorIndex start, uint32_t
     if (distance != distances_[state]) continue;
     const uint32_t at = state / 2;
     const Length own_reach = reach(at);
-    for (const Arc& arc : at == boundary ? std::span<const Arc>(boundary_arcs_) : graph_.arcs(at)) {
+    for (const Way& arc : ways_[at]) {
       offer(2 * std::min(arc.to, boundary) + (state % 2 ^ (flips(arc, observable) ? 1 : 0)),
             distance + std::max<Length>(arc.length() - own_reach - reach(arc.to), 0));
     }

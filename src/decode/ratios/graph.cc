@@ -7,18 +7,22 @@
 
 namespace seamgrid::ratios {
 
+Arc arc_of(const RoundKind& kind, EdgeIndex index, uint32_t stored) {
+  int shift = 0;
+  const auto mantissa = static_cast<uint32_t>(std::frexp(ratio_of(stored), &shift) * kUnitLength);
+  const Edge& edge = kind.edges[index];
+  return {edge.far == Far::kBoundary ? kBoundary : edge.to, index, mantissa, static_cast<uint32_t>(shift)};
+}
+
 Bytes build_tables(const Model& model) {
   const RoundKind& kind = model.kinds()[0];
   const auto for_each_arc = [&](const auto& visit) {
     for (EdgeIndex index = 0; index < kind.edges.size(); index++) {
       if (kind.absent_weights[index] == 0) continue;
-      int shift = 0;
-      const auto mantissa =
-          static_cast<uint32_t>(std::frexp(ratio_of(kind.absent_weights[index]), &shift) * kUnitLength);
-      const Edge& edge = kind.edges[index];
-      const DetectorIndex to = edge.far == Far::kBoundary ? kBoundary : edge.to;
-      visit(edge.from, Arc{to, index, mantissa, static_cast<uint32_t>(shift)});
-      if (to != kBoundary) visit(to, Arc{edge.from, index, mantissa, static_cast<uint32_t>(shift)});
+      const DetectorIndex from = kind.edges[index].from;
+      const Arc arc = arc_of(kind, index, kind.absent_weights[index]);
+      visit(from, arc);
+      if (arc.to != kBoundary) visit(arc.to, Arc{from, index, arc.mantissa, arc.shift});
     }
   };
   std::vector<uint32_t> first_arc(kind.detectors + 1);

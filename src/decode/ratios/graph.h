@@ -29,10 +29,13 @@ struct Arc {
   Length length() const { return Length{mantissa} << shift; }
 };
 
+/// From the edge's first end, with that stored ratio.
+Arc arc_of(const RoundKind& kind, EdgeIndex index, uint32_t stored);
+
 /// Where each detector's arcs start, and then the arcs. Certain edges have none.
 Bytes build_tables(const Model& model);
 
-/// A view of a model of kRatiosVersion and of its tables.
+/// A view of a model of ratios and of its tables.
 class Graph {
  public:
   Graph(const Model& model, ByteView tables)

@@ -129,8 +129,10 @@ void check_version_2(const Model& model) {
     check_vertices(kind);
     check_weights(kind);
     for (const Rival& rival : kind.rivals) {
-      require(rival.edge < kind.first_absent() && rival.observables < model.observable_set_count() &&
-                  rival.weight >= kMinWeight && rival.weight <= kMaxWeight,
+      const bool has_weight =
+          rival.edge < kind.first_absent() && rival.weight >= kMinWeight && rival.weight <= kMaxWeight;
+      require(rival.observables < model.observable_set_count() &&
+                  (has_weight || model.version() == kRatiosWithRivalsVersion),
               "a rival is out of range");
     }
     needs.push_back(check_backers(kind, model.backer_reach()));

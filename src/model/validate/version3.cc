@@ -12,10 +12,14 @@ void check_version_3(const Model& model) {
   require(model.folding() == Folding{.head = 1} && kind.first_absent() == 0 &&
               kind.edges.size() <= kMaxUnrolledTargets,
           "it is not one round of edges with ratios");
-  for (const uint32_t stored : kind.absent_weights) {
-    require(stored == 0 || stored == kStoredZero || (ratio_of(stored) >= 1 && ratio_of(stored) <= kMaxRatio),
-            "an edge's ratio is out of range");
-  }
+  require(model.steering() == Steering::kNone, "its rounds can't be steered");
+  const auto is_ratio = [](uint32_t stored) {
+    return stored == kStoredZero || (ratio_of(stored) >= 1 && ratio_of(stored) <= kMaxRatio);
+  };
+  for (const uint32_t stored : kind.absent_weights)
+    require(stored == 0 || is_ratio(stored), "an edge's ratio is out of range");
+  for (const Rival& rival : kind.rivals)
+    require(rival.edge < kind.edges.size() && is_ratio(rival.weight), "a rival is out of range");
 }
 
 }  // namespace seamgrid::validation
