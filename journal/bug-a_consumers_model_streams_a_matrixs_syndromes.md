@@ -1,9 +1,12 @@
-# Resuming from `consumer.model` shifts a matrix's shots
+# Resuming from `consumer.model` shifted a matrix's shots
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to arrays.
+**Found by:** a model that wrote none of the code, testing the fixes to arrays.
 
-600 rows gave 331 complete shots, of which 294 were wrong.
+**How it showed, and why:** 600 rows gave 331 complete shots, of which 294 were wrong. Only the decoder's own model knew that its last detector stands for the boundary.
 
-**Cause, as read.** Only the decoder's own model knows its padding.
+**Fix:** A consumer's model finds such detectors from its edges: they come last and have none, and no coordinate is time. A mark in the model would have missed stored streams.
+Without the test for time, every circuit with perfect readout would have passed for such a graph.
 
-**Test.** `tests/bugs/open/a_consumers_model_streams_a_matrixs_syndromes.py`.
+**Test:** `test_a_consumers_model_takes_*`, and the script.
+
+**Cost:** If an error model without times ends in detectors that no error flips, its consumer's model takes only whole shots. The error model itself takes any piece.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import stim
 
 import harness
 import seamgrid as sg
@@ -117,3 +118,28 @@ def test_an_endless_stream_of_a_matrix_resumes_though_none_may_begin(cluster_fil
             producer.append(np.zeros((300, 5), bool))
             producer.flush()
     assert resumed > 0
+
+
+@pytest.mark.parametrize("options", [{}, {"weights": [4] + [1] * 24}, {"repetitions": 30}])
+def test_a_consumers_model_takes_a_matrixs_syndromes(cluster_file: Path, options: dict) -> None:
+    client, name, decoder = sg.Cluster(cluster_file), uuid.uuid4().hex, sg.Decoder(CHECKS, **options)
+    shots = np.tile(SYNDROMES, options.get("repetitions", 1))
+    client.open_producer(name, decoder.model)
+    producer = client.open_producer(name, client.open_consumer(name).model)
+    with pytest.raises(sg.Error, match="each whole shot"):
+        producer.append(shots.ravel())
+    producer.append(shots)
+    producer.close()
+    assert np.array_equal(predictions_of(client, name), decoder.decode_batch(shots))
+
+
+def test_a_consumers_model_takes_any_piece_of_a_circuit_with_perfect_readout(cluster_file: Path) -> None:
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory", distance=3, rounds=10, before_round_data_depolarization=0.1
+    )
+    client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
+    client.open_producer(name, circuit)
+    producer = client.open_producer(name, client.open_consumer(name).model)
+    for size in 20, 2:
+        producer.append(np.zeros(size, bool))
+    assert (producer.position.shot, producer.next_detector) == (1, 0)

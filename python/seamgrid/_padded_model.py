@@ -27,7 +27,7 @@ class PaddedModel(Model):
             raise _core.Error(
                 f"this graph has {width - self._padding} detectors before its last boundary nodes, so append "
                 "a row of that many for each whole shot. For other pieces, make it with "
-                "`use_virtual_boundary_node=True` or `add_boundary_edge`"
+                "`use_virtual_boundary_node=True` or `add_boundary_edge`, or give its error model"
             )
 
     def padded(self, shots: NDArray[np.uint8], *, bit_packed: bool) -> NDArray[np.uint8]:
@@ -45,3 +45,9 @@ class PaddedModel(Model):
     def __setstate__(self, stored: Any) -> None:
         super().__setstate__(stored[0])
         self._padding = stored[1]
+
+
+def model_of_stream(compiled: _core.Model) -> Model:
+    """A stream doesn't keep the graph that its model came from, so its edges must tell."""
+    padding = compiled.last_bare_detectors()
+    return PaddedModel(compiled, padding) if padding else Model(compiled)

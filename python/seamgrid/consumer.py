@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seamgrid import _core
+from seamgrid._padded_model import model_of_stream
 from seamgrid._saving import SavedOnLeaving, is_worker
-from seamgrid.model import Model, Position
+from seamgrid.model import Position
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,7 +73,7 @@ class Consumer(SavedOnLeaving):
     _handle: _core.Consumer
 
     def __init__(self, core: _core.Consumer) -> None:
-        self.model = Model(core.model())
+        self.model = model_of_stream(core.model())
         self._handle = core
         self._is_in_worker = is_worker()
 

@@ -3,6 +3,8 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "model/compile.h"
 #include "model/windowing.h"
@@ -30,6 +32,20 @@ auto edge_observables(const Model& model,
     append_bits(bits_of(model.observables(edge->observables)), model.observable_count(), flips);
   }
   return to_array<uint8_t>(std::move(flips), {pairs.size(), model.observable_count()});
+}
+
+/// How many of its last detectors may be a graph's boundary nodes: they have no edges, and it has no times.
+uint64_t last_bare_detectors(const Model& model) {
+  const Round length = model.source_length();
+  if (std::ranges::count(model.kind(length - 1, length).layers, 1) != 0) return 0;
+  uint64_t used = 0;
+  for (Round round = length - model.folding().slots(); round < length; round++) {
+    const uint64_t own = model.first_detector(round, length);
+    const uint64_t next = model.first_detector(round + 1, length);
+    for (const Edge& edge : model.kind(round, length).edges)
+      used = std::max({used, own + edge.from + 1, (edge.far == Far::kNextRound ? next : own) + edge.to + 1});
+  }
+  return used == 0 ? 0 : model.first_detector(length, length) - used;
 }
 
 nb::tuple compile_file_and_keep_text(const Path& path) {
@@ -72,6 +88,7 @@ void bind_model(nb::module_& module) {
       .def_prop_ro("buffer", [](const Model& model) { return model.windowing().buffer; })
       .def("allows_length", &Model::allows_length)
       .def("first_detector", &first_detector)
+      .def("last_bare_detectors", &last_bare_detectors)
       .def("edge_observables", &edge_observables)
       .def("with_former", &Model::with_former)
       .def("with_windowing", &with_windowing, nb::arg().none(), nb::arg().none());
