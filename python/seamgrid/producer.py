@@ -109,7 +109,8 @@ class Producer(SavedOnLeaving):
         """Appends a row of raw measurements for each shot, converted as `stim m2d` does.
 
         Rows are booleans, or bit-packed `uint8`. They start at shot `position.shot`, as in `append_shots`.
-        Returns each shot's measured observable flips, which the predictions should equal.
+        Returns each shot's measured observable flips, which the predictions should equal. Once it has taken
+        the shots, Ctrl-C takes effect only after it has returned those.
         """
         converter = self._converter
         try:
@@ -121,8 +122,11 @@ class Producer(SavedOnLeaving):
             )
         except ValueError as error:
             raise Error(str(error)) from None
-        self.append_shots(events, bit_packed=True)
-        return unpack(observables, self.model.num_observables).view(np.bool_)
+        flips = unpack(observables, self.model.num_observables).view(np.bool_)
+        # Python looks for Ctrl-C after a call, but not between an operator and the caller.
+        if refusal := self._handle << as_bytes(events, dimensions=2):
+            raise _backlog_full(refusal)
+        return flips
 
     def end_shot(self, detection_events: ArrayLike = ()) -> None:
         """Appends the rest of the shot, its data readout included. That fixes an endless shot's length."""
