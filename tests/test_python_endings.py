@@ -2,6 +2,8 @@
 
 import textwrap
 
+import numpy as np
+
 import seamgrid as sg
 from test_python_clients import memory, run_script
 
@@ -44,3 +46,25 @@ def test_ctrl_c_loses_no_flips_of_measurements_that_were_taken(make_cluster) -> 
         work()
     """
     assert run_script(START + textwrap.dedent(script), nodes.file).stdout == "0\n0\n"
+
+
+def test_exec_saves_what_was_taken(cluster_file) -> None:
+    script = """
+        producer = cluster.open_producer("exec", circuit, when_full="raise")
+        producer.append_shots(circuit.compile_detector_sampler(seed=1).sample(300_000))
+        os.execv("/bin/true", ["true"])
+    """
+    run_script(START + textwrap.dedent(script), cluster_file)
+    client = sg.Cluster(cluster_file)
+    assert client.open_producer("exec", client.open_consumer("exec").model).position.shot == 300_000
+    client.delete_stream("exec")
+
+
+def test_a_tally_may_be_an_array(cluster_file) -> None:
+    client, circuit, tally = sg.Cluster(cluster_file), memory(), np.arange(3)
+    client.open_producer("array", circuit).append_shots(circuit.compile_detector_sampler().sample(1))
+    with client.open_consumer("array") as consumer:
+        consumer.confirm(consumer.read(120), tally)
+    device = sg.Device(circuit)
+    device.confirm(tally)
+    assert consumer.saved.state == device.state == tally.tobytes()

@@ -73,6 +73,7 @@ _CorrectionFields = tuple[
 ]
 _PredictionFields = tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.bool_], NDArray[np.bool_]]
 
+def save_before_exec(event: str, arguments: tuple[object, ...], /) -> None: ...
 def save_all_streams() -> None: ...
 
 class Client:

@@ -153,7 +153,7 @@ class DeviceStream(SavedOnLeaving):
         """
         if self._undelivered:
             raise _core.Error("a read was interrupted, so read again before confirming")
-        self._handle.confirm(b"" + state)  # Any bytes-like state will do.
+        self._handle.confirm(bytes(memoryview(state)))  # Any bytes-like state will do.
         if self._is_in_worker and not self._open_blocks:
             self._handle.flush_cursor()
 

@@ -8,6 +8,7 @@ import atexit
 import functools
 import multiprocessing.util
 import os
+import sys
 from typing import Protocol, Self
 
 from seamgrid import _core
@@ -50,5 +51,6 @@ def save_at_exit() -> None:
 @functools.cache
 def _register(_process: int) -> None:
     atexit.register(_core.save_all_streams)
+    sys.addaudithook(_core.save_before_exec)
     if is_worker():  # It must still say what it held back, such as a part of a round.
         multiprocessing.util.Finalize(None, _core.save_all_streams, exitpriority=0)

@@ -120,7 +120,7 @@ class Consumer(SavedOnLeaving):
 
         It doesn't wait, except in a `multiprocessing` worker that is outside this consumer's `with` block.
         """
-        self._handle.confirm(correction._receipt, b"" + state)  # Any bytes-like state will do.
+        self._handle.confirm(correction._receipt, bytes(memoryview(state)))  # Any bytes-like state will do.
         if self._is_in_worker and not self._open_blocks:
             self.flush()
 

@@ -95,8 +95,8 @@ class Producer {
   virtual Round refused() const = 0;
   /// Waits until all that was taken is acknowledged. False on a timeout.
   virtual bool flush(Duration timeout) = 0;
-  /// Lets the next `seal` or `close` give up what is unacknowledged now, of which a prefix may yet turn out
-  /// to be saved. Catching `ShotSealed` does the same.
+  /// Gives up what is unacknowledged now, of which a prefix may yet turn out to be saved. Neither the next
+  /// `seal` or `close` nor a drop waits for it. Catching `ShotSealed` does the same.
   virtual void abandon() = 0;
   /// Flushes, and seals the unfinished shot if there is one. Returns the stream's end, all acknowledged,
   /// where appending may go on; or nothing on a timeout, and then nothing is lost.

@@ -50,6 +50,10 @@ void bind_streams(nb::module_& module) {
           "save", [](Client& self, bool already_raising) { save_streams(self.handles(), already_raising); },
           nb::arg("already_raising"));
   module.def("save_all_streams", [] { wait_without_raising(save_all_streams); });
+  // An audit hook. One in Python would let Ctrl-C strike within every audited operation.
+  module.def("save_before_exec", [](const char* event, nb::handle /*arguments*/) {
+    if (std::string_view(event) == "os.exec") wait_without_raising(save_all_streams);
+  });
   bind_producer(module);
   bind_consumer(module);
   bind_device(module);
