@@ -92,10 +92,15 @@ void Kernel::start_batch(const kernel::Tables& tables, bool matches) {
     largest_batch_ = 0;
   }
   matches_ = matches;
+  discount_ = 0;
   prepare_half_pass_ = nullptr;
-  if (matches_ && !matcher_) matcher_ = std::make_unique<matching::OnKernel>();
   kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;
+}
+
+void Kernel::match_by_costs() {
+  matches_ = true;
+  discount_ = kMinWeight;
 }
 
 bool Kernel::add_window(const Slab& window, RoundsView defects) {
@@ -142,7 +147,8 @@ Progress Kernel::advance() {
   kernel::State& state = *state_;
   const bool has_defects = state.parts[index_of(pass_.part)].defects.size != 0;
   if (has_defects && matches_) {
-    if (!matcher_->run(state, pass_)) return Progress::kStuck;
+    if (!matcher_) matcher_ = std::make_unique<matching::OnKernel>();
+    if (!matcher_->run(state, pass_, discount_)) return Progress::kStuck;
     if (observer_) matcher_->set_cells();
   } else if (has_defects) {
     kernel::start_and_pair(state, pass_);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "decode/leaks.h"
 #include "decode/reference/ensemble.h"
 #include "decode/reference/half_pass.h"
 #include "decode/reference/matching.h"
@@ -118,14 +119,17 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   Results results(graph);
   results.replace(Part::kHeralds, edges_of_heralds(graph, defects));
   reference::Reaches reaches;
+  const bool is_leaked =
+      !shifts.empty() && has_leak(model, slab.begin, slab.shot_length, shifts.first(slab.rounds()));
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
-      return guided_weight(graph, link, pass.guides, results, shifts, shifts_offers(model));
+      return guided_weight(graph, link, pass.guides, results, shifts, shifts_offers(model)) -
+             (is_leaked ? kMinWeight : 0);
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
-    auto edges = half_passes_match(model)
+    auto edges = is_leaked || half_passes_match(model)
                      ? match_half_pass(graph, weigh, own, check_in, its_reaches)
                      : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);

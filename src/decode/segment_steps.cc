@@ -8,6 +8,7 @@
 #include "decode/ensemble.h"
 #include "decode/junction.h"
 #include "decode/kernel/state.h"
+#include "decode/leaks.h"
 #include "decode/narrow_segments.h"
 #include "decode/parity.h"
 #include "decode/ratios/clusters.h"
@@ -51,6 +52,10 @@ void sort_and_cancel(std::vector<uint32_t>& items, size_t first) {
 /// The number in its shot of a round of a slab that may hold several shots.
 Round in_shot(Round round, Round shot_length) {
   return shot_length == kEndless || round < shot_length ? round : round % shot_length;
+}
+
+bool has_several_shots(const Segment& segment) {
+  return segment.window.shot_length != kEndless && segment.end > segment.window.shot_length;
 }
 
 /// A result that has all rounds from `first`.
@@ -146,6 +151,7 @@ struct SegmentSteps::State {
   RoundLists left;
   OpenJunction junction;
   SteeredRounds steered;
+  bool is_leaked = false;  ///< Whether those have a long leak.
   ItemShifter shifter;
   ShiftedOffers offers;
 
@@ -205,6 +211,7 @@ struct SegmentSteps::State {
     if (model.model().steering() != Steering::kNone &&
         !std::ranges::all_of(steered.shifts, std::ranges::empty)) {
       shifter.start(kernel.state(), model.half_passes(rule), steered.edge_shifts);
+      if (is_leaked) kernel.match_by_costs();
       if (shifts_offers(model.model())) {
         kernel.before_each_half_pass([&](const HalfPass& pass) {
           shifter.take_offers(offers.find(model, first_window, steered.shifts, pass, kernel));
@@ -263,7 +270,12 @@ bool SegmentSteps::decode_steered(const KernelModel& model, Rule rule, const Seg
                                   Corrections& out) {
   const Slab& window = input.segment.window;
   SteeredRounds& rounds = state_->steered;
-  if (!SteeringCode(model.model()).read(input.window_defects, window.begin, window.shot_length, rounds)) {
+  const bool is_sound =
+      SteeringCode(model.model()).read(input.window_defects, window.begin, window.shot_length, rounds);
+  state_->is_leaked =
+      is_sound && has_leak(model.model(), window.begin, window.shot_length, rounds.edge_shifts);
+  // One shot's leak must change no other's edges. Shots that fail together are decoded again one by one.
+  if (!is_sound || (state_->is_leaked && has_several_shots(input.segment))) {
     out.carried.emplace();
     return false;
   }
@@ -326,11 +338,9 @@ void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span
       continue;
     }
     const auto& [segment, defects] = left.front();
-    const bool has_several_shots =
-        segment.window.shot_length != kEndless && segment.end > segment.window.shot_length;
     if (added > 1) {
       alone_until = next + added;  // Only the windows that are stuck get the last resort.
-    } else if (has_several_shots || !fits_model(model.model(), segment.window, defects)) {
+    } else if (has_several_shots(segment) || !fits_model(model.model(), segment.window, defects)) {
       take(nullptr);
     } else {
       std::optional<ListedEdges> edges = state_->decode_slowly(model.model(), rule, segment.window, defects);

@@ -119,6 +119,29 @@ TEST(Shifts, WidenOnlyTheWindowsThatHaveSome) {
   }
 }
 
+TEST(Shifts, MakeALongLeakAFreePathOnlyInARevisedModel) {
+  constexpr Round kLength = 200;
+  const Model stored = compile_model(repetition_code_dem(5, kLength, 0.01), "test")
+                           .with_windowing({})
+                           .steered(Steering::kWeights);
+  RoundLists rounds;
+  for (Round round = 0; round < kLength; round++, rounds.end_round()) {
+    if (round == 10 || round == 190) rounds.items.push_back(1);
+    for (EdgeIndex e = 0; const Edge& edge : stored.kind(round, kLength).edges) {
+      if (edge.far == Far::kNextRound && edge.from == 1 && edge.to == 1)
+        rounds.items.push_back(shift_item(e, {kLeastShift, kLeastShift}));
+      e++;
+    }
+  }
+  for (const auto& [model, size] : {std::pair{stored, 4U}, {revised(stored), 180U}}) {
+    const KernelModel tables(model);
+    RoundLists edges;
+    ASSERT_TRUE(ShotDecoder(tables, kDefaultRule).decode(kLength, rounds, edges));
+    EXPECT_EQ(edges.items.size(), size);
+    EXPECT_TRUE(edges == reference_shot(model, kDefaultRule, kLength, rounds));
+  }
+}
+
 TEST(Shifts, OfOffersNeedARevisedModelAndOneOfItsBackers) {
   const Model steered = compile_model("error(0.1) D0 D1 ^ D2 D3", "test").steered(Steering::kWeights);
   const auto takes = [](const Model& model, uint32_t backer) {

@@ -2,10 +2,12 @@
 
 #include "base/error.h"
 #include "decode/kernel_model.h"
+#include "decode/leaks.h"
 
 namespace seamgrid::device {
 
-ReadoutShifter::ReadoutShifter(SoftReadout readout, const Model& model) : readout_(std::move(readout)) {
+ReadoutShifter::ReadoutShifter(SoftReadout readout, const Model& model)
+    : readout_(std::move(readout)), model_(model) {
   const KernelModel with_names(model);
   const kernel::Tables& tables = with_names.kernel_tables();
   const Round length = model.source_length();
@@ -38,6 +40,24 @@ const ReadoutShifter::Ends* ReadoutShifter::find_ends(const kernel::Tables& tabl
                                        has_round_before ? &tables.round(first, length) : nullptr,
                                        &readout_.plan(first, length)};
   return &ends_.try_emplace(key, rows_of(round), for_each_end).first->second;
+}
+
+bool ReadoutShifter::may_leak(const float* chances) {
+  const SoftReadout::Reader read = readout_.reader();
+  const Round length = rounds_.size();
+  // Any long leak has edges in both rounds of one of these pairs.
+  for (Round first = kLongLeak - 2; first + 2 < length; first += kLongLeak - 1) {
+    for (Round round = first; std::vector<uint32_t> & items : items_) {
+      const SoftReadout::Plan& plan = readout_.plan(round, length);
+      const float* const end = chances + rounds_[round++].measurements_end;
+      items.resize(plan.size());
+      std::ranges::transform(plan, items.begin(),
+                             [&](const auto& each) { return each.second + read(each.first, end); });
+    }
+    const std::array<std::span<const uint32_t>, 2> shifts{items_[0], items_[1]};
+    if (has_leak(model_, first, length, shifts, shifts.size())) return true;
+  }
+  return false;
 }
 
 void ReadoutShifter::start(kernel::State& state, const float* chances) {

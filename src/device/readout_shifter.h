@@ -16,6 +16,8 @@ class ReadoutShifter final : public Shifter {
   /// After the batch's last window. The batch has whole shots in one window.
   /// `chances` has a row for each, and must last until it has run.
   void start(kernel::State& state, const float* chances);
+  /// Whether a shot may have a long leak (decode/leaks.h), and so needs its items.
+  bool may_leak(const float* chances);
   /// Its look-ups will fetch these addresses into the cache, a few at a time. They need not be valid.
   void prefetch(uintptr_t begin, uintptr_t end) { upcoming_ = {begin, end}; }
 
@@ -42,6 +44,8 @@ class ReadoutShifter final : public Shifter {
   const Ends* find_ends(const kernel::Tables& tables, Round round, Round length);
 
   SoftReadout readout_;
+  const Model model_;
+  std::array<std::vector<uint32_t>, 2> items_;  ///< Scratch.
   std::map<std::array<const void*, 4>, Ends>
       ends_;  ///< By the tables and plans of a round and the one before.
   std::vector<ShotRound> rounds_;

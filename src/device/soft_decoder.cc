@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/scratch.h"
+#include "decode/leaks.h"
 #include "decode/schedule.h"
 #include "device/readout_shifter.h"
 #include "device/soft_tape.h"
@@ -23,19 +24,23 @@ bool needs_items(const device::SoftReadout& readout, const Model& hard) {
 SoftDecoder::SoftDecoder(const circuit::Circuit& circuit, std::string_view dem, const Model& hard, Rule rule)
     : SoftDecoder(device::SoftReadout(circuit, dem, hard, hard.source_length()), hard, rule) {}
 
-SoftDecoder::SoftDecoder(device::SoftReadout readout, const Model& hard, Rule rule)
-    : tables_(needs_items(readout, hard) ? readout.steer(hard, rule) : hard),
+SoftDecoder::SoftDecoder(const device::SoftReadout& readout, const Model& hard, Rule rule)
+    : SoftDecoder(readout, hard, rule, needs_items(readout, hard)) {}
+
+SoftDecoder::SoftDecoder(const device::SoftReadout& readout, const Model& hard, Rule rule, bool makes_items)
+    : tables_(makes_items ? readout.steer(hard, rule) : hard),
       decoder_(tables_, rule),
       length_(hard.source_length()),
       detectors_(whole_shot_detectors(hard)),
       measurements_(readout.steps().measurements(length_)) {
   if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
-  if (needs_items(readout, hard)) {
-    tape_ = std::make_unique<device::SoftTape>(std::move(readout));
+  if (makes_items) {
+    tape_ = std::make_unique<device::SoftTape>(readout);
     return;
   }
   const Model steered = readout.steer(hard, rule);
-  shifter_ = std::make_unique<device::ReadoutShifter>(std::move(readout), steered);
+  shifter_ = std::make_unique<device::ReadoutShifter>(readout, steered);
+  if (length_ > kLongLeak) for_leaks_.reset(new SoftDecoder(readout, hard, rule, /*makes_items=*/true));
   // So many should stay in the cache.
   constexpr size_t kBatchMeasurements = 1 << 16;
   batch_size_ = std::clamp<size_t>(kBatchMeasurements / measurements_, 1, decoder_.shots_together(length_));
@@ -70,6 +75,13 @@ RoundsView SoftDecoder::start_shot(size_t shot) {
   return defects_;
 }
 
+SoftDecoder* SoftDecoder::hand_over(size_t shot) {
+  const std::span<const float> chances(&chances_[shot * measurements_], measurements_);
+  if (!for_leaks_ || !shifter_->may_leak(chances.data())) return nullptr;
+  for_leaks_->add_shot(shots_[shot], chances);
+  return for_leaks_.get();
+}
+
 bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
   const bool is_flat = decoder_.takes_flat(length_);
   defects_.clear();
@@ -92,11 +104,19 @@ size_t SoftDecoder::predict(std::span<uint64_t> observables) {
   while (explained < shots_.size() &&
          decoder_.predict(length_, start_shot(explained), observables.subspan(explained * words, words)))
     explained++;
+  for (size_t shot = 0; shot < explained; shot++) {
+    SoftDecoder* const other = hand_over(shot);
+    if (other != nullptr && other->predict(observables.subspan(shot * words, words)) == 0) explained = shot;
+  }
   shots_.clear();
   return explained;
 }
 
 std::optional<RoundLists> SoftDecoder::correct() {
+  if (SoftDecoder* const other = hand_over(0)) {
+    shots_.clear();
+    return other->correct();
+  }
   RoundLists edges;
   const bool is_explained = decoder_.decode(length_, start_shot(0), edges);
   shots_.clear();

@@ -41,10 +41,13 @@ class SoftDecoder {
   std::optional<RoundLists> correct();
 
  private:
-  SoftDecoder(device::SoftReadout readout, const Model& hard, Rule rule);
+  SoftDecoder(const device::SoftReadout& readout, const Model& hard, Rule rule);
+  SoftDecoder(const device::SoftReadout& readout, const Model& hard, Rule rule, bool makes_items);
 
   /// Its rounds, for the decoder's next call.
   RoundsView start_shot(size_t shot);
+  /// The decoder that a shot is left to, with that shot added. Null if this one decodes it.
+  SoftDecoder* hand_over(size_t shot);
   bool predict_together(std::span<uint64_t> observables);
 
   const KernelModel tables_;
@@ -55,6 +58,7 @@ class SoftDecoder {
   // One of these two is null. The first is quicker, and the second makes a device's items.
   std::unique_ptr<device::ReadoutShifter> shifter_;
   std::unique_ptr<device::SoftTape> tape_;
+  std::unique_ptr<SoftDecoder> for_leaks_;  ///< It has a tape, beside a shifter whose shots are long enough.
   size_t batch_size_ = 1;
 
   std::vector<ByteView> shots_;

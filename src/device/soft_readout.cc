@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "decode/leaks.h"
+#include "decode/schedule.h"
 #include "model/graph/guidance.h"
 #include "model/probability.h"
 #include "model/revised.h"
@@ -45,13 +47,10 @@ void copy_checked(std::span<const Number> given, float* out) {
   }
 }
 
-/// With the models that earlier releases stored, so that their devices open.
-Model steered_with_formers(const Model& model) {
-  std::vector<Model> all;
-  for (const Model* each = &model; each != nullptr; each = each->former()) {
-    Model steered = each->steered(Steering::kWeights);
-    if (all.empty() || all.back().bytes() != steered.bytes()) all.push_back(std::move(steered));
-  }
+/// The first, with the others as its formers, so that a stream which has any of them opens.
+Model chained(std::vector<Model> all) {
+  const auto repeats = std::ranges::unique(all, {}, &Model::bytes);
+  all.erase(repeats.begin(), repeats.end());
   for (size_t i = all.size() - 1; i-- > 0;) all[i] = all[i].with_former(all[i + 1]);
   return all.front();
 }
@@ -61,9 +60,21 @@ Model steered_with_formers(const Model& model) {
 Model SoftReadout::steer(const Model& model, Rule rule, bool keeps_windows) const {
   if (!has_rule(kSteeredVersion, rule))
     throw Error(R"(the rule "{}" takes no soft readout; use "accurate")", rule_name(rule));
-  const Model steered = steered_with_formers(model);
-  const ShiftEffects effects{shifts_offers_, !keeps_windows && model.windowing().core != 0};
-  return effects.on_offers || effects.on_windows ? revised(steered, effects) : steered;
+  std::vector<Model> all;
+  const bool widens = !keeps_windows && model.windowing().core != 0;
+  if (shifts_offers_ || widens || model.source_length() > kLongLeak || model.folding().period != 0) {
+    const Model steered = model.steered(Steering::kWeights);
+    for (uint32_t doublings = 0; doublings <= (widens ? kMostDoublings : 0); doublings++)
+      all.push_back(revised(steered, {shifts_offers_, widens, doublings}));
+    // Only a window that holds the whole shot outlasts every leak.
+    const auto whole = std::ranges::find_if(all, [&](const Model& each) {
+      return segment_at(each.windowing(), shot_length_, 0).end == shot_length_;
+    });
+    if (whole != all.end()) std::iter_swap(all.begin(), whole);
+  }
+  for (const Model* each = &model; each != nullptr; each = each->former())
+    all.push_back(each->steered(Steering::kWeights));
+  return chained(std::move(all));
 }
 
 void copy_flip_chances(std::span<const float> given, float* out) {
@@ -255,7 +266,7 @@ class SoftReadout::Planner {
 
 SoftReadout::SoftReadout(const circuit::Circuit& circuit, std::string_view dem, const Model& model,
                          Round shot_length)
-    : steps_(circuit, model, shot_length) {
+    : steps_(circuit, model, shot_length), shot_length_(shot_length) {
   for (const RoundKind& kind : model.kinds()) {
     if (kind.first_absent() > kShiftableEdges)
       throw Error("a round has {} edges, and soft readout allows {}", kind.first_absent(), kShiftableEdges);

@@ -71,6 +71,7 @@ class SoftReadout {
   class Planner;
 
   ShotSteps steps_;
+  Round shot_length_;
   std::optional<std::string> flaw_;
   bool shifts_offers_ = false;
   uint32_t lookback_ = 0;

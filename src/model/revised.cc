@@ -21,13 +21,20 @@ RevisedTraits traits_of(const Model& model) {
   return model.version() == kRevisedVersion ? header_of(model).revised : RevisedTraits{};
 }
 
-void widen(ModelHeader& header) {
+void widen(const Model& model, uint32_t doublings, ModelHeader& header) {
   // The buffers then add half to the work of the usual cores, and a core that was chosen short stays so.
   constexpr uint32_t kWantedCore = 4 * kLongestLeak;
   constexpr uint32_t kMostCores = 16;
   const auto [core, buffer] = header.windowing;
   if (core == 0) return;
-  const uint32_t cores = std::clamp(kWantedCore / core, 1U, kMostCores);
+  uint32_t cores = std::clamp(kWantedCore / core, 1U, kMostCores);
+  if (kMostCores * core >= kWantedCore) {
+    constexpr uint32_t kMostDetectors = 1 << 22;  // Their shifts take about 12 MiB.
+    const uint32_t in_round = model.kind(model.source_length() / 2, model.source_length()).detectors;
+    const Round room = kMaxWindowRounds - std::min<Round>(kMaxWindowRounds, 2 * Round{buffer + kLongestLeak});
+    const Round most = std::min<Round>(room, kMostDetectors / std::max(in_round, 1U)) / core;
+    cores = std::max<Round>(cores, std::min<Round>({cores << doublings, most, UINT8_MAX}));
+  }
   const Windowing wide{cores * core, buffer + kLongestLeak};
   if (wide.core + 2 * wide.buffer > kMaxWindowRounds) return;
   header.windowing = wide;
@@ -40,7 +47,7 @@ Model revised(const Model& model, ShiftEffects effects) {
   ModelHeader header = header_of(model);
   header.version = kRevisedVersion;
   header.revised = {.is_matched = half_passes_match(model), .shifts_offers = effects.on_offers};
-  if (effects.on_windows) widen(header);
+  if (effects.on_windows) widen(model, effects.doublings, header);
   Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
   std::memcpy(bytes.data(), &header, sizeof header);
   return Model::trusted(Blob(std::move(bytes))).with_former(model);

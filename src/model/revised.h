@@ -1,8 +1,8 @@
 #pragma once
 
 // Under kRevisedVersion, the trials of `ensemble` take the offers of far backers (docs/rule-ensemble.md), and
-// shifts may act on offers and windows (docs/rule.md). Only a model that needs one of those gets that
-// version, so all others keep their ids (journal/revised-models.md).
+// shifts may make leaks and act on offers and windows (docs/rule.md). Only a model that needs one of those
+// gets that version, so all others keep their ids (journal/revised-models.md).
 
 #include "model/model.h"
 
@@ -12,10 +12,13 @@ namespace seamgrid {
 /// have this many more rounds in their buffers.
 constexpr uint32_t kLongestLeak = 256;
 
+constexpr uint32_t kMostDoublings = 4;
+
 /// What the shifts of a steered model act on, besides start weights.
 struct ShiftEffects {
   bool on_offers = false;
   bool on_windows = false;  ///< They are widened, if there are any and the limit leaves room.
+  uint32_t doublings = 0;   ///< Of a widened core, as far as the limits allow.
 };
 
 /// The same graph under kRevisedVersion, with `model` as its `former`. That must suit the kernel, and its

@@ -82,15 +82,14 @@ std::span<const Link> Flood::start(Graph& graph, InstructionSet instructions,
   for (const Vertex defect : defects) {
     const PlaceId id = add_place(defect);
     places_[id].region = places_[id].source = regions_.emplace_back().latest = id;
+    regions_[id].rate = 1;
     set_rows(words_, defect, id << kRegionShift | kGrows);
     order_rows(places_[id]);
   }
   read_ordered_rows();
   find_couples(defects);
   for (PlaceId id = 1; id <= defects.size(); id++) {
-    if (regions_[id].base != 0) continue;
-    regions_[id].rate = 1;
-    set_alarm(places_[id].due, 0, id);
+    if (rate(id) != 0) set_alarm(places_[id].due, 0, id);
   }
   return couples_;
 }
@@ -115,6 +114,7 @@ void Flood::find_couples(std::span<const Vertex> defects) {
     couples_.push_back({id, chosen[id], join(kNone, kNone, 16 * places_[id].vertex.position + lane_of(id))});
     for (const PlaceId each : {id, chosen[id]}) {
       regions_[each].base = static_cast<Length>(choices[id] >> Scans::kWeightShift);
+      regions_[each].rate = 0;
       write_word(places_[each]);
     }
   }

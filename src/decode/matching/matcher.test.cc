@@ -17,7 +17,7 @@ struct SmallGraph final : Graph {
   std::array<std::array<int32_t, kSize>, kSize> steps{};
   std::vector<Vertex> defects;
 
-  explicit SmallGraph(uint64_t seed) {
+  SmallGraph(uint64_t seed, uint64_t lightest) {
     std::mt19937_64 random(seed);
     const uint64_t one_in = 1 + random() % 5;
     const uint64_t heaviest = std::array{2, 10, 127}[random() % 3];
@@ -27,7 +27,7 @@ struct SmallGraph final : Graph {
       for (uint32_t v = 0; v < kSize; v++) steps[u][v] = static_cast<int32_t>(16 * (v - u));
       for (uint32_t v = 0; v < u; v++) {
         const bool is_edge = v == 0 ? u <= exits : random() % one_in == 0;
-        weights[u][v] = weights[v][u] = is_edge ? 1 + random() % heaviest : UINT8_MAX;
+        weights[u][v] = weights[v][u] = is_edge ? lightest + random() % heaviest : UINT8_MAX;
       }
       if (u != 0 && defects.size() < 12 && random() % 4 <= seed % 3) defects.push_back({u, 1});
     }
@@ -65,12 +65,12 @@ struct SmallGraph final : Graph {
   }
 };
 
-TEST(Matcher, FindsALightestCorrectionAndAlwaysTheSame) {
+void expect_lightest_corrections(uint64_t lightest, uint64_t expected_hash) {
   for (const InstructionSet instructions : supported_instruction_sets()) {
     Matcher matcher;
     uint64_t hash = 0;
     for (uint64_t seed = 0; seed < 5000; seed++) {
-      SmallGraph graph(seed);
+      SmallGraph graph(seed, lightest);
       const auto names = matcher.match(graph, instructions, graph.defects);
       const int least = graph.least_weight();
       ASSERT_EQ(names.has_value(), least < kFar) << seed;
@@ -91,10 +91,16 @@ TEST(Matcher, FindsALightestCorrectionAndAlwaysTheSame) {
       matcher.flood().for_each_reach(
           kFar, [&](uint32_t position, Length reach) { hash += uint64_t{position} * reach; });
     }
-    // Stored streams keep their edges, and `ensemble`'s depend on the reaches.
-    EXPECT_EQ(hash, 3780466559390082507U);
+    EXPECT_EQ(hash, expected_hash);
   }
 }
+
+// Stored streams keep their edges, and `ensemble`'s depend on the reaches.
+TEST(Matcher, FindsALightestCorrectionAndAlwaysTheSame) {
+  expect_lightest_corrections(1, 3780466559390082507U);
+}
+
+TEST(Matcher, DoesSoWithFreeEdgesToo) { expect_lightest_corrections(0, 4697999682372391290U); }
 
 }  // namespace
 }  // namespace seamgrid::matching

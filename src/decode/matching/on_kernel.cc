@@ -9,8 +9,9 @@ namespace seamgrid::matching {
 static_assert(kMaxWeight <= kHeaviest && kHeaviest < kernel::kNoEdge &&
               kBoundaryLane == kernel::kBoundaryLane);
 
-bool OnKernel::run(kernel::State& state, const HalfPass& pass) {
+bool OnKernel::run(kernel::State& state, const HalfPass& pass, Weight discount) {
   state_ = &state;
+  discount_ = discount;
   kernel::start_weights(state, pass);
   is_outside_.assign(state.layers, 0);
   for (const auto [begin, end] : state.outside) std::fill_n(&is_outside_[begin], end - begin, 1);
@@ -61,6 +62,8 @@ void OnKernel::read(std::span<const uint32_t> positions, Row* rows) {
     rows[i].steps = tables.at<kernel::Shape>(columns.shape[i])->steps.data();
     std::memcpy(&rows[i].weights, weights + columns.weights[i], sizeof(kernel::Weights));
     rows[i].weights[kernel::kOwnLane] = kernel::kNoEdge;
+    if (discount_ == 0) continue;
+    for (uint8_t& weight : rows[i].weights) weight -= weight <= kHeaviest ? discount_ : 0;
   }
 }
 

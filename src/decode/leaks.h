@@ -1,0 +1,17 @@
+#pragma once
+
+// A check that stays leaked is a free path in time. Union-find would pay kMinWeight and a stride for each of
+// its edges, so a window with a long one matches exactly, by its weights less kMinWeight (docs/rule.md).
+
+#include "rounds/steering.h"
+
+namespace seamgrid {
+
+/// In edges. A shorter one weighs under half a usual edge.
+constexpr uint32_t kLongLeak = 8;
+
+/// Whether some rounds, from `first` of a shot and perhaps on into later shots, have a leak of so many edges.
+/// Only a model of kRevisedVersion has any.
+bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges = kLongLeak);
+
+}  // namespace seamgrid

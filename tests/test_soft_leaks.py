@@ -1,0 +1,68 @@
+"""A check that stays leaked is a free path in time."""
+
+import uuid
+from pathlib import Path
+
+import numpy as np
+import pymatching
+import pytest
+import stim
+
+from seamgrid import Cluster, Decoder, Device
+from soft_readout import noisy_memory
+from test_soft_circuits import with_readout
+
+
+@pytest.mark.parametrize(("rounds", "leak"), [(60, 50), (210, 200)])
+def test_a_leak_makes_no_more_errors_than_in_pymatching(rounds: int, leak: int) -> None:
+    base = noisy_memory(5, 0.003, 0, rounds)
+    chances = np.full(base.num_measurements, 0.01)
+    decoder = Decoder(with_readout(base, chances), rule="plain")
+    for check in 9, 10, 13, 14:
+        chances[96 + check : 96 + 24 * leak : 24] = 0.5
+    true = with_readout(base, chances)
+    events, flips = true.compile_detector_sampler(seed=1).sample(2000, separate_observables=True)
+    own = decoder.decode_batch(events, measurement_flip_probabilities=np.tile(chances, (2000, 1)))
+    theirs = pymatching.Matching(true.detector_error_model(decompose_errors=True)).decode_batch(events)
+    assert (theirs != flips).sum() > 50
+    assert (own != flips).sum() < 1.1 * (theirs != flips).sum()
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_a_shots_edges_depend_on_its_own_leaks_alone(cluster_file: Path, on_cluster: bool) -> None:
+    circuit, draw = noisy_memory(3, 0.02, 0.03, 24), np.random.default_rng(1)
+    chances = np.full((300, circuit.num_measurements), 0.02, np.float32)
+    for row in chances:
+        row[draw.integers(8 * 18) : 8 * 24 : 8][: draw.integers(6, 10)] = 0.5
+    bits = circuit.compile_sampler(seed=1).sample(300) ^ (draw.random(chances.shape) < chances)
+    events = circuit.compile_m2d_converter().convert(measurements=bits, append_observables=False)
+    device = (
+        Cluster(cluster_file).open_device(uuid.uuid4().hex, circuit, soft_readout=True)
+        if on_cluster
+        else Device(circuit, soft_readout=True)
+    )
+    device.append_measurements(bits, flip_probabilities=chances)
+    device.close()
+    decoder = Decoder(circuit)
+    predictions = decoder.decode_batch(events, measurement_flip_probabilities=chances)
+    for update, row, own, prediction in zip(device, events, chances, predictions, strict=True):
+        assert np.array_equal(
+            update.edges, decoder.decode_to_edges_array(row, measurement_flip_probabilities=own)
+        )
+        assert np.array_equal(update.prediction, prediction)
+
+
+def test_a_soft_stream_resumes_at_a_length_that_has_other_windows(cluster_file: Path) -> None:
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=3,
+        rounds=20,
+        before_round_data_depolarization=0.01,
+        before_measure_flip_probability=0.01,
+    )
+    client, name = Cluster(cluster_file), uuid.uuid4().hex
+    for shot, rounds in enumerate([3000, 20, 9000]):
+        with client.open_device(name, circuit, soft_readout=True, rounds_per_shot=rounds) as device:
+            size = 2 * rounds + 3
+            device.append_measurements(np.zeros(size, bool), flip_probabilities=np.full(size, 0.1))
+            assert device.position == (shot + 1, 0)
