@@ -111,12 +111,10 @@ def test_a_result_without_an_edge_shifts_none() -> None:
     ("circuit", "dem", "cause"),
     [
         (respelled("X_ERROR(0.03) {0} \n X_ERROR(0.001) {0}".format), None, r"two flips.*M\(p\)"),
-        (noisy_memory(2, 0.001, P, 4), None, "distance of 3"),
-        (noisy_memory(2, 0.001, 0, 4), None, "distance of 3"),
         (noisy_memory(3, 0.001, P), error_model(noisy_memory(3, 0.001, 0.001)), "less noise"),
         (noisy_memory(3, 0.001, 0.6), None, "likelier wrong"),
     ],
-    ids=["two flips", "distance 2", "noiseless results", "other noise", "inverted"],
+    ids=["two flips", "other noise", "inverted"],
 )
 def test_what_cant_be_soft_is_refused(
     circuit: stim.Circuit, dem: stim.DetectorErrorModel | None, cause: str

@@ -59,7 +59,11 @@ CircuitConverter::CircuitConverter(ShotSteps steps, const Model& model, Round sh
       tape_(steps_.lookback()),
       soft_(std::move(soft)),
       parities_(all_observables_) {
-  const std::vector<Round> last = find_last_rounds(steps_, model, length_);
+  std::vector<Round> last = find_last_rounds(steps_, model, length_);
+  const Words chosen = soft_ ? soft_->readout().chosen_observables() : Words();
+  for (uint32_t k = 0; k < last.size() && !chosen.empty(); k++) {
+    if (has(chosen, k)) last[k] = length_ == kEndless ? UINT64_MAX : length_ - 1;
+  }
   std::multimap<Round, uint32_t> in_order;
   for (uint32_t k = 0; k < last.size(); k++) in_order.emplace(last[k], k);
   for (const auto& [round, k] : in_order) {
@@ -147,7 +151,9 @@ bool CircuitConverter::convert(Round length, uint64_t lookahead, Outbox& outbox)
     } else if (const auto early = early_finals_.find(round); early != early_finals_.end()) {
       outbox.note({.parities = parities_, .final = early->second});
     }
-    outbox.add_round(soft_ ? soft_->take_round(defects, round, length) : defects, length);
+    const std::span<const uint32_t> items = soft_ ? soft_->take_round(defects, round, length) : defects;
+    if (soft_) outbox.note_changes(soft_->changes(round, length));
+    outbox.add_round(items, length);
     // The few rounds that tell an endless shot's length go together, so that no state needs to.
     if (length == length_) outbox.cut_if_large();
   }

@@ -3,6 +3,7 @@
 #include "base/pack.h"
 #include "decode/round_bounds.h"
 #include "decode/syndrome_check.h"
+#include "device/edge_choice.h"
 #include "model/limits.h"
 
 namespace seamgrid::device {
@@ -21,7 +22,9 @@ class CircuitInterpreter final : public Interpreter {
   explicit CircuitInterpreter(const Model& model) : model_(model), words_(model.observables(0).size()) {}
 
   void check(const Reading& reading) const override {
-    if (reading.parities.size() != words_ || reading.final.size() != words_)
+    const auto is_sound = [&](const EdgeChange& change) { return change.bits.size() == words_; };
+    if (reading.changes.empty() ? reading.parities.size() != words_ || reading.final.size() != words_
+                                : !std::ranges::all_of(reading.changes, is_sound))
       throw Error("a note is malformed");
   }
 
@@ -36,10 +39,17 @@ class CircuitInterpreter final : public Interpreter {
                    [&](size_t r) -> uint32_t { return model_.kind(first + r, length).edges.size(); }))
       throw Error("a correction from round {} names an edge that the model lacks", update.extent.first.round);
     flip_observables(model_, length, first, update.edges, shot_.prediction);
-    if (!readings.empty() && !update.failed) {
-      shot_.final = readings.back().final;
+    const Reading* last = nullptr;
+    for (const Reading& reading : readings) {
+      const Round round = reading.round - update.extent.first.round;
+      if (round >= update.extent.rounds) throw Error("a note is malformed");
+      apply_changes(reading.changes, update.edges[round], shot_.prediction);
+      if (reading.changes.empty()) last = &reading;
+    }
+    if (last != nullptr && !update.failed) {
+      shot_.final = last->final;
       for (size_t i = 0; i < words_; i++)
-        shot_.observables[i] = (readings.back().parities[i] ^ shot_.prediction[i]) & shot_.final[i];
+        shot_.observables[i] = (last->parities[i] ^ shot_.prediction[i]) & shot_.final[i];
     }
     std::tie(update.prediction, update.final, update.observables) = shot_.fields();
   }

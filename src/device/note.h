@@ -18,6 +18,16 @@ struct Unnoted {
   bool is_sure = true;  ///< Otherwise there may have been no such blocks.
 };
 
+/// In one round, an edge flips other things than it was compiled with, since a parallel error is likelier
+/// there.
+struct EdgeChange {
+  EdgeIndex edge = 0;
+  /// For a circuit, the observables in which the two differ. For a program, the bits of its new `Effect`.
+  Words bits;
+  uint32_t back = 0;  ///< Of that effect.
+  SG_FIELDS(edge, bits, back)
+};
+
 /// What the measurements say that no detection event does.
 struct Reading {
   Round round = 0;  ///< Over the stream. It counts once this round is corrected.
@@ -26,9 +36,11 @@ struct Reading {
   /// A program's next block, which starts with that round or has no rounds. The parities are then its own
   /// bits.
   std::optional<uint32_t> block;
-  std::optional<uint32_t> slot;  ///< That round's, unless it follows the last round's.
-  Unnoted unnoted;               ///< Never saved, since the rest of its `Note` tells it.
-  SG_FIELDS(round, parities, final, block, slot)
+  std::optional<uint32_t> slot;     ///< That round's, unless it follows the last round's.
+  Unnoted unnoted;                  ///< Never saved, since the rest of its `Note` tells it.
+  std::vector<EdgeChange> changes;  ///< By edge. A reading that has some has nothing else.
+  Words constant;                   ///< The block's constant flips, if new noise has changed them.
+  SG_FIELDS(round, parities, final, block, slot, changes, constant)
 };
 
 /// Each batch has one (rounds/notes.h). So whatever is acknowledged can be both finished and gone on from.

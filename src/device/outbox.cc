@@ -37,6 +37,7 @@ void Outbox::rewind() {
   open_ = {.first = next_, .shot_length = last ? last->shot_length : kEndless};
   rounds_.clear();
   note_.readings.clear();
+  noted_words_ = 0;
   unsent_.clear();
   completes_window_ = false;
   ends_ = {{next_, {next_.shot, converter_.converted()}}};
@@ -46,6 +47,8 @@ void Outbox::rewind() {
 
 void Outbox::note(Reading reading) {
   reading.round = next_.round;
+  for (const EdgeChange& change : reading.changes) noted_words_ += change.bits.size();
+  noted_words_ += reading.parities.size();
   note_.readings.push_back(std::move(reading));
 }
 
@@ -62,8 +65,7 @@ void Outbox::add_round(std::span<const uint32_t> items, Round shot_length) {
 }
 
 void Outbox::cut_if_large() {
-  if (open_.rounds >= kBatchRounds || rounds_.items.size() >= kBatchItems ||
-      (!note_.readings.empty() && note_.readings.size() * note_.readings[0].parities.size() >= kBatchItems))
+  if (open_.rounds >= kBatchRounds || rounds_.items.size() >= kBatchItems || noted_words_ >= kBatchItems)
     cut();
 }
 
@@ -105,6 +107,7 @@ void Outbox::cut() {
     std::ranges::move(note_.readings, std::back_inserter(sent_readings_));
   }
   note_.readings.clear();
+  noted_words_ = 0;
   rounds_.clear();
   completes_window_ = false;
   unsent_.push_back(

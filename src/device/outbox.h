@@ -51,6 +51,9 @@ class Outbox {
   const Position& next() const { return next_; }
   /// Adds a reading to the next round.
   void note(Reading reading);
+  void note_changes(std::vector<EdgeChange> changes) {
+    if (!changes.empty()) note({.changes = std::move(changes)});
+  }
   /// An endless shot is given its length with the first of its last rounds, or before.
   void add_round(std::span<const uint32_t> items, Round shot_length);
 
@@ -77,6 +80,7 @@ class Outbox {
   Extent open_;  ///< Of `rounds_`. Invariant: it ends at `next_`.
   RoundLists rounds_;
   Note note_;
+  size_t noted_words_ = 0;  ///< In its readings.
   std::deque<RoundBatch> unsent_;
   bool completes_window_ = false;
   Time last_sent_;

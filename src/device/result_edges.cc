@@ -19,7 +19,8 @@ const RoundChances& ResultEdges::chances(Round round) const {
   const RoundChances& found =
       chances_.by_slot.at(is_tail ? folding.slots() - left : folding.slot(round, length_));
   const RoundKind& kind = model_.kind(round, length_);
-  if (found.of_edges.size() != kind.first_absent() || found.of_backers.size() != kind.backers.size())
+  if (found.of_edges.size() != kind.first_absent() || found.of_backers.size() != kind.backers.size() ||
+      found.of_rivals.size() != kind.rivals.size())
     throw Error("its model wasn't compiled from the error model that is given for soft readout");
   return found;
 }
@@ -47,8 +48,8 @@ std::optional<SlabEdge> ResultEdges::edge_between(uint32_t low, uint32_t high) c
   return std::nullopt;
 }
 
-std::vector<SlabEdge> ResultEdges::as_edges(std::span<const Ends> pieces, uint32_t first,
-                                            const Misreading& result) const {
+ResultEdges::Found ResultEdges::as_edges(std::span<const Ends> pieces, uint32_t first,
+                                         const Misreading& result) const {
   Words unexplained(model_.observables(0).size());
   for (const uint32_t k : result.observables) flip(unexplained, k);
   std::vector<SlabEdge> edges;
@@ -58,26 +59,49 @@ std::vector<SlabEdge> ResultEdges::as_edges(std::span<const Ends> pieces, uint32
     flip_observable_set(model_, model_.kind(edge->round, length_).edges[edge->edge].observables, unexplained);
     edges.push_back(*edge);
   }
-  if (!std::ranges::equal(unexplained, model_.observables(0))) edges.clear();
-  return edges;
+  return {edges, unexplained};
 }
 
-std::vector<SlabEdge> ResultEdges::find(const Misreading& result) const {
+EdgeChoice ResultEdges::choice_of(SlabEdge edge) const {
+  const RoundKind& kind = model_.kind(edge.round, length_);
+  const RoundChances& own = chances(edge.round);
+  const Words none(model_.observables(0).size());
+  EdgeChoice choice{edge.edge, {{none, own.of_edges[edge.edge][0]}}};
+  for (const Rival& rival : std::ranges::equal_range(kind.rivals, edge.edge, {}, &Rival::edge)) {
+    choice.options.push_back({none});
+    for (const uint32_t set : {rival.observables, kind.edges[edge.edge].observables})
+      flip_observable_set(model_, set, choice.options.back().flips);
+    std::tie(choice.options[0].rest, choice.options.back().rest) = own.of_rivals[&rival - kind.rivals.data()];
+  }
+  return choice;
+}
+
+ResultEdges::Found ResultEdges::find(const Misreading& result) const {
   std::vector<uint32_t> detectors = result.detectors;
   if (detectors.empty()) return {};
+  std::vector<Found> ways(1);
   if (detectors.size() <= 2) {
     const Ends whole{detectors[0], detectors.size() == 2 ? detectors[1] : kNoDetector};
-    if (std::vector<SlabEdge> edges = as_edges({&whole, 1}, 0, result); !edges.empty()) return edges;
+    ways[0] = as_edges({&whole, 1}, 0, result);
   }
   const Round round = round_of(detectors[0]);
   for (uint32_t& detector : detectors) detector -= starts_[round];
   const auto& splits = chances(round).splits;
-  const auto found = splits.find(detectors);
-  if (found == splits.end()) return {};
-  for (const auto& [chance, pieces] : found->second) {
-    if (std::vector<SlabEdge> edges = as_edges(pieces, starts_[round], result); !edges.empty()) return edges;
+  if (const auto found = splits.find(detectors); found != splits.end()) {
+    for (const auto& [chance, pieces] : found->second)
+      ways.push_back(as_edges(pieces, starts_[round], result));
   }
-  return {};
+  for (const Found& way : ways) {
+    if (!way.edges.empty() && std::ranges::equal(way.flips, model_.observables(0))) return way;
+  }
+  for (Found& way : ways) {
+    for (SlabEdge& edge : way.edges) {
+      if (std::ranges::count(choice_of(edge).options, way.flips, &EdgeChoice::Option::flips) == 0) continue;
+      std::swap(edge, way.edges[0]);
+      return way;
+    }
+  }
+  return result.chance == 0 ? ways[0] : Found{};
 }
 
 }  // namespace seamgrid::device

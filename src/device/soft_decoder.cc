@@ -6,6 +6,7 @@
 #include "base/scratch.h"
 #include "decode/leaks.h"
 #include "decode/schedule.h"
+#include "decode/syndrome_check.h"
 #include "device/readout_shifter.h"
 #include "device/soft_tape.h"
 #include "rounds/samples/bits.h"
@@ -13,9 +14,9 @@
 namespace seamgrid {
 namespace {
 
-/// Whether the shifts may act on more than start weights.
+/// Whether the chances may act on more than start weights.
 bool needs_items(const device::SoftReadout& readout, const Model& hard) {
-  return readout.shifts_offers() ||
+  return readout.shifts_offers() || !readout.chosen_observables().empty() ||
          segment_at(hard.windowing(), hard.source_length(), 0).end != hard.source_length();
 }
 
@@ -36,6 +37,7 @@ SoftDecoder::SoftDecoder(const device::SoftReadout& readout, const Model& hard, 
   if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
   if (makes_items) {
     tape_ = std::make_unique<device::SoftTape>(readout);
+    if (!readout.chosen_observables().empty()) changes_.resize(length_);
     return;
   }
   const Model steered = readout.steer(hard, rule);
@@ -70,8 +72,10 @@ RoundsView SoftDecoder::start_shot(size_t shot) {
   if (!tape_) return defects;
   tape_->put(0, measurements_, {&chances_[shot * measurements_], measurements_});
   defects_.clear();
-  for (Round round = 0; round < length_; round++)
+  for (Round round = 0; round < length_; round++) {
     defects_.add_round(tape_->take_round(defects[round], round, length_));
+    if (!changes_.empty()) changes_[round] = tape_->changes(round, length_);
+  }
   return defects_;
 }
 
@@ -80,6 +84,17 @@ SoftDecoder* SoftDecoder::hand_over(size_t shot) {
   if (!for_leaks_ || !shifter_->may_leak(chances.data())) return nullptr;
   for_leaks_->add_shot(shots_[shot], chances);
   return for_leaks_.get();
+}
+
+bool SoftDecoder::predict_alone(size_t shot, std::span<uint64_t> observables) {
+  if (changes_.empty()) return decoder_.predict(length_, start_shot(shot), observables);
+  RoundLists edges;
+  if (!decoder_.decode(length_, start_shot(shot), edges)) return false;
+  std::ranges::fill(observables, 0);
+  flip_observables(model(), length_, 0, edges, observables);
+  for (Round round = 0; round < length_; round++)
+    device::apply_changes(changes_[round], edges[round], observables);
+  return true;
 }
 
 bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
@@ -101,8 +116,7 @@ bool SoftDecoder::predict_together(std::span<uint64_t> observables) {
 size_t SoftDecoder::predict(std::span<uint64_t> observables) {
   const size_t words = model().observables(0).size();
   size_t explained = !tape_ && predict_together(observables) ? shots_.size() : 0;
-  while (explained < shots_.size() &&
-         decoder_.predict(length_, start_shot(explained), observables.subspan(explained * words, words)))
+  while (explained < shots_.size() && predict_alone(explained, observables.subspan(explained * words, words)))
     explained++;
   for (size_t shot = 0; shot < explained; shot++) {
     SoftDecoder* const other = hand_over(shot);

@@ -9,6 +9,7 @@
 namespace seamgrid {
 
 namespace device {
+struct EdgeChange;
 class ReadoutShifter;
 class SoftReadout;
 class SoftTape;
@@ -48,6 +49,7 @@ class SoftDecoder {
   RoundsView start_shot(size_t shot);
   /// The decoder that a shot is left to, with that shot added. Null if this one decodes it.
   SoftDecoder* hand_over(size_t shot);
+  bool predict_alone(size_t shot, std::span<uint64_t> observables);
   bool predict_together(std::span<uint64_t> observables);
 
   const KernelModel tables_;
@@ -69,6 +71,8 @@ class SoftDecoder {
   RoundSplitter splitter_;
   std::vector<uint32_t> listed_;
   RoundLists defects_;
+  std::vector<std::vector<device::EdgeChange>>
+      changes_;  ///< By round of the shot, if its edges have choices.
 };
 
 }  // namespace seamgrid

@@ -21,6 +21,9 @@ double chance_at(uint32_t level) {
       0.5F);
 }
 
+/// Undoes `either`.
+double without(double all, double own) { return all > own ? (all - own) / (1 - 2 * own) : 0; }
+
 /// `Four` is a vector of that many.
 template <class Four, class Number>
 void copy_checked(std::span<const Number> given, float* out) {
@@ -92,14 +95,17 @@ class SoftReadout::Planner {
       : model_(model), chances_(chances), readout_(readout) {}
 
   /// By round.
-  std::vector<Plan> plan_shot(std::vector<Misreading> results, Round length) {
+  std::vector<RoundPlan> plan_shot(std::vector<Misreading> results, Round length) {
     results_ = std::move(results);
     length_ = length;
     const ResultEdges finder(model_, chances_, length);
     std::map<SlabEdge, Sources> by_edge;
     std::map<std::pair<Round, uint32_t>, Sources> by_backer;
+    std::map<std::pair<SlabEdge, uint32_t>, Words> rivals;  // By edge and measurement: its `flips`.
     for (uint32_t measurement = 0; measurement < results_.size(); measurement++) {
-      const std::vector<SlabEdge> edges = edges_of(measurement, finder);
+      const auto [edges, flips] = edges_of(measurement, finder);
+      if (!edges.empty() && !std::ranges::equal(flips, model_.observables(0)))
+        rivals[{edges[0], measurement}] = flips;
       for (const SlabEdge edge : edges) {
         const PartSet backing = backing_parts(edge, edges);
         if (backing != bit_of(Part::kHeralds))
@@ -113,17 +119,30 @@ class SoftReadout::Planner {
             backing != 0 || (part_of(edge) == Part::kHeralds && results_[measurement].chance != 0);
       }
     }
-    std::vector<Plan> plans(length);
+    std::vector<RoundPlan> plans(length);
+    for (const auto& [edge, sources] : by_edge) {
+      EdgeChoice choice = finder.choice_of(edge);
+      for (const uint32_t measurement : sources.measurements) {
+        const auto rival = rivals.find({edge, measurement});
+        add(measurement, edge.round, rival == rivals.end() ? choice.options[0].flips : rival->second, choice);
+      }
+      if (choice.options.size() == 1) continue;
+      Words& chosen = readout_.chosen_observables_;
+      chosen.resize(model_.observables(0).size());
+      for (const EdgeChoice::Option& option : choice.options)
+        std::ranges::transform(chosen, option.flips, chosen.begin(), std::bit_or());
+      plans[edge.round].choices.push_back(std::move(choice));
+    }
     for (const auto& [edge, sources] : by_edge) {
       const StartChances& chances = finder.chances(edge.round).of_edges[edge.edge];
-      plans[edge.round].emplace_back(source_for(edge.round, sources, chances),
-                                     shift_item(edge.edge, {kLeastShift, kLeastShift}));
+      plans[edge.round].items.emplace_back(source_for(edge.round, sources, chances),
+                                           shift_item(edge.edge, {kLeastShift, kLeastShift}));
     }
     for (const auto& [place, sources] : by_backer) {
       const auto [round, backer] = place;
       const uint64_t item = offer_item(model_.kind(round, length), backer, kLeastShift);
       if (item > UINT32_MAX) throw Error("a round has more edges and backers than soft readout allows");
-      plans[round].emplace_back(
+      plans[round].items.emplace_back(
           source_for(round, sources, {finder.chances(round).of_backers[backer], kNoChance}), item);
     }
     return plans;
@@ -146,11 +165,15 @@ class SoftReadout::Planner {
     sources.guided += guided_share * results_[measurement].chance;
   }
 
-  Part part_of(SlabEdge edge) const { return model_.kind(edge.round, length_).edges[edge.edge].part; }
-
-  bool has_rival(SlabEdge edge) const {
-    return std::ranges::binary_search(model_.kind(edge.round, length_).rivals, edge.edge, {}, &Rival::edge);
+  void add(uint32_t measurement, Round round, const Words& flips, EdgeChoice& choice) const {
+    auto option = std::ranges::find(choice.options, flips, &EdgeChoice::Option::flips);
+    if (option == choice.options.end()) option = choice.options.insert(option, {flips});
+    option->rest = without(option->rest, results_[measurement].chance);
+    option->measurements.push_back(
+        static_cast<int32_t>(measurement - readout_.steps_.measurements_before(round + 1, length_)));
   }
+
+  Part part_of(SlabEdge edge) const { return model_.kind(edge.round, length_).edges[edge.edge].part; }
 
   /// Of one of an error's edges.
   PartSet backing_parts(SlabEdge edge, std::span<const SlabEdge> all) const {
@@ -175,10 +198,11 @@ class SoftReadout::Planner {
           fmt::format("line {}: a result can't be soft, since {}", results_[measurement].line, what);
   }
 
-  std::vector<SlabEdge> edges_of(uint32_t measurement, const ResultEdges& finder) {
+  ResultEdges::Found edges_of(uint32_t measurement, const ResultEdges& finder) {
     const Misreading& result = results_[measurement];
     if (result.detectors.empty()) return {};
-    std::vector<SlabEdge> edges = finder.find(result);
+    ResultEdges::Found found = finder.find(result);
+    const std::vector<SlabEdge>& edges = found.edges;
     const bool is_soft = result.chance != 0 || edges.size() == 1;
     if (result.chance > 0.5) {
       note_flaw(measurement, "it is likelier wrong than right. Invert it");
@@ -190,12 +214,9 @@ class SoftReadout::Planner {
       note_flaw(
           measurement,
           "the error model has no edges with just its detectors and observables. It needs the circuit's "
-          "readout errors, at 1e-9 or more, and a distance of 3 or more");
-    } else if (is_soft && std::ranges::any_of(edges, [&](SlabEdge edge) { return has_rival(edge); })) {
-      note_flaw(measurement,
-                "other errors flip its detectors but other observables. It needs a distance of 3 or more");
+          "readout errors, at 1e-9 or more");
     } else if (is_soft) {
-      return edges;
+      return found;
     }
     return {};
   }
@@ -244,7 +265,7 @@ class SoftReadout::Planner {
     };
     for (uint32_t level = 0; is_new && level < kLevels; level++) {
       const auto shift_from = [&](double all, double share) {
-        const double rest = all > share * own ? (all - share * own) / (1 - 2 * share * own) : 0;
+        const double rest = without(all, share * own);
         return level == own_level ? 0 : weight_of(either(rest, share * chance_at(level))) - weight_of(all);
       };
       const int guided = chances[1] == kNoChance ? kLeastShift : shift_from(chances[1], guided_share);

@@ -64,11 +64,23 @@ class SoftReadout {
   const ShotSteps& steps() const { return steps_; }
   /// The most measurements of earlier steps that a round reads.
   uint32_t lookback() const { return lookback_; }
-  const Plan& plan(Round round, Round shot_length) const { return plans_[folding_.slot(round, shot_length)]; }
+  const Plan& plan(Round round, Round shot_length) const {
+    return plans_[folding_.slot(round, shot_length)].items;
+  }
+  std::span<const EdgeChoice> choices(Round round, Round shot_length) const {
+    return plans_[folding_.slot(round, shot_length)].choices;
+  }
+  /// The observables that any of those may flip. It has no words if there are none.
+  const Words& chosen_observables() const { return chosen_observables_; }
   Reader reader() const { return {others_.data(), tables_.data()}; }
 
  private:
   class Planner;
+  struct RoundPlan {
+    Plan items;
+    std::vector<EdgeChoice> choices;
+    bool operator==(const RoundPlan&) const = default;
+  };
 
   ShotSteps steps_;
   Round shot_length_;
@@ -76,7 +88,8 @@ class SoftReadout {
   bool shifts_offers_ = false;
   uint32_t lookback_ = 0;
   Folding folding_;
-  std::vector<Plan> plans_;          ///< By `Folding::slot`.
+  Words chosen_observables_;
+  std::vector<RoundPlan> plans_;     ///< By `Folding::slot`.
   std::vector<uint32_t> others_{0};  ///< Offsets from an edge's first measurement, and then 0.
   std::vector<uint16_t> tables_;     ///< Each has an item's shifts for each level of chance.
 };

@@ -18,6 +18,10 @@ class SoftTape {
   void put(uint64_t held, size_t measurements, std::span<const float> chances);
   /// Moves past the round's step, and gives its defects and then its shifts, until the next call.
   std::span<const uint32_t> take_round(std::span<const uint32_t> defects, Round round, Round shot_length);
+  /// Of the round that was just taken.
+  std::vector<EdgeChange> changes(Round round, Round shot_length) const {
+    return choose_observables(readout_.choices(round, shot_length), chances_.data() + cursor_);
+  }
 
   /// The bits of those before the cursor that later rounds read. Most circuits have none.
   std::vector<uint32_t> recent() const;

@@ -7,6 +7,7 @@ namespace seamgrid::device {
 
 /// Bits by observable, as in `Model::observables`.
 using Words = std::vector<uint64_t>;
+inline bool has(const Words& words, uint32_t bit) { return (words[bit / 64] >> bit % 64 & 1) != 0; }
 inline void flip(Words& words, uint32_t bit, bool by = true) { words[bit / 64] ^= uint64_t{by} << bit % 64; }
 
 /// How the next measurements give one round's detection events.

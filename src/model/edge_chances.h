@@ -30,6 +30,8 @@ struct SplitError {
 struct RoundChances {
   std::vector<StartChances> of_edges;  ///< By edge that isn't absent.
   std::vector<double> of_backers;      ///< By `RoundKind::backers`: that of the errors that each backs.
+  /// By `RoundKind::rivals`: that of the errors with its edge's observables, and that of its own.
+  std::vector<std::pair<double, double>> of_rivals;
   /// By all the detectors that they flip, of which the first is in this round. The likeliest comes first.
   std::map<std::vector<uint32_t>, std::vector<SplitError>> splits;
 };

@@ -4,11 +4,6 @@
 #include "base/pack.h"
 
 namespace seamgrid::device {
-namespace {
-
-bool has(const Words& words, uint32_t bit) { return (words[bit / 64] >> bit % 64 & 1) != 0; }
-
-}  // namespace
 
 ProgramInterpreter::ProgramInterpreter(std::shared_ptr<const CompiledProgram> program)
     : program_(std::move(program)),

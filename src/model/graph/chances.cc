@@ -16,6 +16,13 @@ void add_edge(EdgeGuidance edge, const RuleOrder& order, RoundChances& round) {
   for (const EdgeGuidance::Offer& offer : edge.offers) round.of_backers.push_back(offer.shared);
 }
 
+void add_rivals(const Graph& graph, uint32_t edge, RoundChances& round) {
+  for (const GraphRival& rival : std::ranges::equal_range(graph.rivals, edge, {}, &GraphRival::edge)) {
+    if (cost_of(rival.probability) <= kRareCost)
+      round.of_rivals.emplace_back(rival.beaten_by, rival.probability);
+  }
+}
+
 /// `start` is the first detector of the round of the error's first edge.
 void add_split(const Graph& graph, std::span<const uint32_t> edges, double chance, uint32_t start,
                RoundChances& round) {
@@ -52,7 +59,9 @@ EdgeChances find_chances(const FlatDem& dem, const ObservableSets& observables, 
     const uint32_t end = graph.first_edge[layers.starts[round + 1]];
     for (uint32_t place = graph.first_edge[layers.starts[round]]; place < end; place++) {
       const uint32_t edge = order.edges[place];
-      if (!weighted.is_absent(edge)) add_edge(guidance.find(edge), order, own);
+      if (weighted.is_absent(edge)) continue;
+      add_edge(guidance.find(edge), order, own);
+      add_rivals(graph, edge, own);
     }
   }
   for (const JointError& error : weighted.joint_errors) {

@@ -43,6 +43,7 @@ void add_edge(Graph& graph, uint32_t low, std::span<const SortedPiece> pieces) {
   };
   graph.rivals.erase(std::remove_if(graph.rivals.begin() + first_rival, graph.rivals.end(), is_none),
                      graph.rivals.end());
+  for (GraphRival& rival : std::span(graph.rivals).subspan(first_rival)) rival.beaten_by = likeliest;
   if (edge.probability == 0) return;
   for (const SortedPiece& piece : pieces) graph.edge_of_piece[piece.piece] = graph.edges.size();
   graph.edges.push_back(edge);

@@ -20,6 +20,7 @@ struct GraphRival {
   uint32_t edge;
   uint32_t observables;
   double probability;
+  double beaten_by = 0;  ///< That of the pieces with the edge's own observables.
 };
 
 /// The decoding graph of a flat model, before it has rounds or weights.
