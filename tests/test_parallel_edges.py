@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import stim
 
-from seamgrid import Cluster, Decoder
+from seamgrid import Cluster, Decoder, Error, Program
 from soft_readout import noisy_memory
 from test_soft_circuits import with_readout
 
@@ -52,3 +52,35 @@ def test_a_soft_device_that_is_reopened_corrects_any_erased_result(cluster_file:
     device = client.open_device(name, circuit, soft_readout=True)
     device.close()
     assert [update.observables[0] for update in device if update.completes_shot] == [False] * len(erased)
+
+
+def cycle(first: float, second: float) -> stim.Circuit:
+    return stim.Circuit(
+        f"X_ERROR({first}) 0 \n X_ERROR({second}) 1 \n MZZ(0.001) 0 1 \n DETECTOR rec[-1] rec[-2]"
+    )
+
+
+def two_bits() -> Program:
+    usual = cycle(0.02, 0.001)
+    end = usual + stim.Circuit("M 1 \n OBSERVABLE_INCLUDE(0) rec[-1]")
+    blocks = {"start": stim.Circuit("MPAD 0") + usual, "idle": usual * 8, "end": end}
+    return Program(blocks, after={"start": ["idle"], "idle": ["idle", "end"]})
+
+
+def test_a_programs_rounds_keep_the_choices_of_their_own_noise(cluster_file: Path) -> None:
+    client, name, first = Cluster(cluster_file), uuid.uuid4().hex, two_bits()
+    programs = first, first.with_noise({"idle": cycle(0.001, 0.02) * 8})
+    with client.open_program(name, first) as run:
+        for qubit in 0, 1, 1, 0:
+            run.set_noise(programs[qubit])
+            run.append("start", [0, 0])
+            run.append("idle", [0] + [1] * 7)
+            run.append("end", [1, qubit])
+    run = client.open_program(name, first)
+    run.close()
+    assert [update.observables[0] for update in run if update.completes_shot] == [False] * 4
+
+
+def test_new_noise_that_is_a_logical_gate_is_refused() -> None:
+    with pytest.raises(Error, match=r"across 0\.5"):
+        two_bits().with_noise({"idle": cycle(0.02, 0.001) * 8 + stim.Circuit("E(0.9) X0 X1")})

@@ -118,7 +118,7 @@ void Core::send_or_report() {
              stderr);
 }
 
-void Core::use_model(const Model& model, const std::function<void()>& on_use) {
+void Core::use_model(const Model& model, const std::function<void(Converter&)>& on_use) {
   std::unique_lock one_at_a_time(preparing_, std::defer_lock);
   readable_.wait(
       kNoTimeout, [&] { return one_at_a_time.try_lock(); }, check_interrupt_);
@@ -126,7 +126,7 @@ void Core::use_model(const Model& model, const std::function<void()>& on_use) {
   const std::unique_lock lock = lock_writer();
   outbox_->send();
   use();
-  on_use();
+  on_use(*converter_);
 }
 
 bool Core::knows_end() {

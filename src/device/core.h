@@ -71,7 +71,7 @@ class Core {
     return use(static_cast<const Own&>(*interpreter_), read_until_.round, saved_.failed);
   }
   /// See rounds/named_model.h. `on_use` is called in the same step as it takes effect.
-  void use_model(const Model& model, const std::function<void()>& on_use);
+  void use_model(const Model& model, const std::function<void(Converter&)>& on_use);
 
  private:
   friend DeviceStream;

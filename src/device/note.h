@@ -39,8 +39,7 @@ struct Reading {
   std::optional<uint32_t> slot;     ///< That round's, unless it follows the last round's.
   Unnoted unnoted;                  ///< Never saved, since the rest of its `Note` tells it.
   std::vector<EdgeChange> changes;  ///< By edge. A reading that has some has nothing else.
-  Words constant;                   ///< The block's constant flips, if new noise has changed them.
-  SG_FIELDS(round, parities, final, block, slot, changes, constant)
+  SG_FIELDS(round, parities, final, block, slot, changes)
 };
 
 /// Each batch has one (rounds/notes.h). So whatever is acknowledged can be both finished and gone on from.

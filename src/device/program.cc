@@ -72,7 +72,10 @@ void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
   core_->use_model(program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model(),
-                   [&] { in_use_ = program; });
+                   [&](device::Converter& converter) {
+                     static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
+                     in_use_ = program;
+                   });
 }
 
 Program ProgramRun::program() const {

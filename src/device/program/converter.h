@@ -1,7 +1,7 @@
 #pragma once
 
 #include "device/outbox.h"
-#include "device/program/compiled.h"
+#include "device/program/new_noise.h"
 #include "rounds/steering.h"
 
 namespace seamgrid::device {
@@ -13,6 +13,8 @@ class ProgramConverter final : public Converter {
 
   /// As in `ProgramRun`. If it throws `Error`, nothing changes.
   void append(BlockId block, const Measurements& piece, Outbox& outbox);
+  /// For the rounds that it gives from now on. Null is the program's own.
+  void set_noise(std::shared_ptr<const NewNoise> noise) { noise_ = std::move(noise); }
   /// Gives each round that has its context. A `state` may lack some, if a batch ended within a block.
   void give_ready_rounds(Outbox& outbox);
 
@@ -53,6 +55,7 @@ class ProgramConverter final : public Converter {
   const std::shared_ptr<const CompiledProgram> program_;
   const BlockGraph& order_;
   const SteeringCode code_;
+  std::shared_ptr<const NewNoise> noise_;
   Tape tape_;
   Shot shot_;
   std::vector<Round> noted_until_;

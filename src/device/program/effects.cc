@@ -40,6 +40,21 @@ std::map<const Instruction*, double> product_chances(const ParsedBlock& block) {
   return chances;
 }
 
+/// The observables that a cause flips in each use of the path before this one, and then that use's bits.
+std::map<uint32_t, BlockBits> flips_until(const Frames& frames, BlockPathView path, uint32_t use,
+                                          Cause cause) {
+  std::map<uint32_t, BlockBits> flips;
+  for (; cause.use < use; cause.use++) {
+    const BlockId block = path[cause.use];
+    for (size_t bit = 0; bit < frames.own_observables(block).size(); bit++) {
+      if (has_bit(cause.bits, bit)) flip_bit(flips[cause.use], bit);
+    }
+    cause.bits = frames.carry(block, path[cause.use + 1], cause.bits);
+  }
+  flips[use] = cause.bits;
+  return flips;
+}
+
 /// Tries every Pauli at each place where one shot has noise, since Stim splits errors into such pieces.
 class CauseFinder {
  public:
@@ -56,11 +71,16 @@ class CauseFinder {
         tracer_(fresh_tracer()),
         causes_(causes) {}
 
-  void run() {
+  /// It adds, by edge, all the causes that other noise could choose among.
+  void run(std::multimap<uint32_t, Cause>& rivals) {
     alike_.resize(graph_.first_edge[first_detector_ + detectors_] - graph_.first_edge[first_detector_]);
     trace();
-    for (uint32_t edge = graph_.first_edge[first_detector_]; const auto& all : std::exchange(alike_, {}))
+    for (uint32_t edge = graph_.first_edge[first_detector_]; const auto& all : std::exchange(alike_, {})) {
+      for (const AlikeCauses& each : all) {
+        if (all.size() > 1 && each.likeliest.bits != BlockBits{}) rivals.emplace(edge, each.likeliest);
+      }
       causes_[edge++] = choose_among(all);
+    }
     const std::vector<Split> splits = find_splits_with_remainders();
     if (splits.empty()) return;
     tracer_ = fresh_tracer();
@@ -94,25 +114,11 @@ class CauseFinder {
     }
   }
 
-  /// The observables that a cause flips in each use before this one, and then that use's bits.
-  std::map<uint32_t, BlockBits> flips_until(uint32_t use, Cause cause) const {
-    std::map<uint32_t, BlockBits> flips;
-    for (; cause.use < use; cause.use++) {
-      const BlockId block = shot_.path[cause.use];
-      for (size_t bit = 0; bit < frames_.own_observables(block).size(); bit++) {
-        if (has_bit(cause.bits, bit)) flip_bit(flips[cause.use], bit);
-      }
-      cause.bits = frames_.carry(block, shot_.path[cause.use + 1], cause.bits);
-    }
-    flips[use] = cause.bits;
-    return flips;
-  }
-
   /// The likeliest cause of those whose flips are likeliest in sum. The latest use comes first.
   Cause choose_among(std::span<const AlikeCauses> all) const {
     if (all.size() <= 1) return all.empty() ? Cause{} : all[0].likeliest;
     const auto flips_of = [&](const AlikeCauses& each) {
-      return flips_until(all[0].likeliest.use, each.likeliest);
+      return flips_until(frames_, shot_.path, all[0].likeliest.use, each.likeliest);
     };
     std::map<std::map<uint32_t, BlockBits>, double> sums;
     for (const AlikeCauses& each : all) sums[flips_of(each)] += each.sum;
@@ -157,7 +163,8 @@ class CauseFinder {
     for (const auto& [at, cause] : std::views::reverse(watched_.at(detectors_of({&edge, 1})))) {
       if (cause.bits == BlockBits{}) return cause.bits;
       if (at > use) continue;
-      if (const auto flips = flips_until(use, cause); flips.size() == 1) return flips.at(use);
+      if (const auto flips = flips_until(frames_, shot_.path, use, cause); flips.size() == 1)
+        return flips.at(use);
     }
     return std::nullopt;
   }
@@ -262,15 +269,17 @@ class EffectTable {
       effects_.last_rounds.emplace_back(frames.own_observables(block).size());
   }
 
-  /// For the next edge of a slot. `path` runs from the error's block to the edge's, and `round` from its
-  /// start.
-  void add(uint32_t slot, BlockPathView path, uint32_t round, const BlockBits& bits) {
-    if (bits == BlockBits{}) return effects_.of_edges[slot].push_back(0);
-    const Effect effect{static_cast<uint32_t>(path.size() - 1), bits};
+  /// For the next edge of a slot.
+  void add(uint32_t slot, const Effect& effect) {
+    if (effect.bits == BlockBits{}) return effects_.of_edges[slot].push_back(0);
     const auto [known, is_new] = places_.try_emplace(effect, effects_.distinct.size());
     if (is_new) effects_.distinct.push_back(effect);
     effects_.of_edges[slot].push_back(known->second);
-    BlockBits carried = bits;
+  }
+
+  /// Makes the outcomes that an error flips wait for its edge. `path` runs from the error's block to the
+  /// edge's, and `round` from its start.
+  void await(BlockPathView path, uint32_t round, BlockBits carried) {
     for (size_t use = 0; use < path.size(); round -= order_.rounds[path[use++]]) {
       if (use != 0) carried = frames_.carry(path[use - 1], path[use], carried);
       std::vector<uint32_t>& last = effects_.last_rounds[path[use]];
@@ -293,10 +302,11 @@ class EffectTable {
 Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
   const Cover& cover = compiled.cover;
   std::vector<Cause> causes(compiled.errors.graph.edges.size());
+  std::multimap<uint32_t, Cause> rivals;
   std::map<BlockId, BlockBits> constants;
   for (const Cover::Shot& shot : cover.shots) {
     CauseFinder finder(compiled, frames, shot, causes);
-    finder.run();
+    finder.run(rivals);
     for (size_t use = 0; const BlockBits& bits : finder.constants()) {
       const BlockId block = shot.path[use++];
       if (constants.try_emplace(block, bits).first->second == bits) continue;
@@ -311,22 +321,47 @@ Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
     const BlockPathView path = at.shot->path;
     const auto [context, first_use] = context_in(cover.order, cover.reach, path, at.round);
     for (const Edge& edge : compiled.model.kind(at.slot(), kEndless).edges) {
-      const Cause& cause = causes[cover.number_of(edge, at, compiled.errors.graph)];
+      const uint32_t number = cover.number_of(edge, at, compiled.errors.graph);
+      const Cause& cause = causes[number];
       if (cause.chance < 0 || cause.use < first_use) {
         throw Error(
             "among the blocks {}, an error is split into a piece that no Pauli nearby gives. "
             "Join the blocks that its detectors lie in",
             cover.order.describe(context.path));
       }
-      const uint32_t round =
-          context.round - cover.order.rounds_in(path.substr(first_use, cause.use - first_use));
-      table.add(at.slot(), path.substr(cause.use, at.use + 1 - cause.use), round, cause.bits);
+      table.add(at.slot(), {static_cast<uint32_t>(at.use - cause.use), cause.bits});
+      rivals.emplace(number, cause);
+      while (const auto node = rivals.extract(number)) {
+        const Cause& each = node.mapped();
+        if (each.use < first_use) continue;
+        const uint32_t round =
+            context.round - cover.order.rounds_in(path.substr(first_use, each.use - first_use));
+        table.await(path.substr(each.use, at.use + 1 - each.use), round, each.bits);
+      }
     }
   }
   Effects effects = table.take();
   effects.constants.resize(cover.blocks.size());
   for (const auto& [block, bits] : constants) effects.constants[block] = bits;
   return effects;
+}
+
+std::vector<std::vector<EdgeChange>> find_changes(const Cover& cover, const Frames& frames,
+                                                  const Effects& first, const Effects& now) {
+  std::vector<std::vector<EdgeChange>> changes(first.of_edges.size());
+  for (const Cover::Place& at : cover.places()) {
+    const auto flips_of = [&](const Effect& effect) {
+      return flips_until(frames, at.shot->path, at.use,
+                         {.use = static_cast<uint32_t>(at.use - effect.back), .bits = effect.bits});
+    };
+    for (EdgeIndex edge = 0; edge < first.of_edges[at.slot()].size(); edge++) {
+      const Effect& was = first.distinct[first.of_edges[at.slot()][edge]];
+      const Effect& is = now.distinct[now.of_edges[at.slot()][edge]];
+      if (is != was && flips_of(is) != flips_of(was))
+        changes[at.slot()].push_back({edge, {is.bits.begin(), is.bits.end()}, is.back});
+    }
+  }
+  return changes;
 }
 
 }  // namespace seamgrid::device

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "device/note.h"
 #include "device/program/frames.h"
 
 namespace seamgrid::device {
@@ -14,12 +15,16 @@ struct Effect {
 struct Effects {
   std::vector<Effect> distinct{Effect{}};
   std::vector<std::vector<uint32_t>> of_edges;  ///< By slot and edge: a place in `distinct`.
-  /// By block and own observable: the last round with an edge that can change it, from the block's first.
+  /// By block and own observable: the last round with an edge that can change it under any noise, from the
+  /// block's first.
   std::vector<std::vector<uint32_t>> last_rounds;
   std::vector<BlockBits> constants;  ///< By block: what its likely errors without detectors flip.
 };
 
 /// Each edge gets the effect that its errors are likeliest to have. Throws `Error` if one has none nearby.
 Effects find_effects(const CompiledCover& compiled, const Frames& frames);
+/// By slot: the edges that flip other things `now`.
+std::vector<std::vector<EdgeChange>> find_changes(const Cover& cover, const Frames& frames,
+                                                  const Effects& first, const Effects& now);
 
 }  // namespace seamgrid::device

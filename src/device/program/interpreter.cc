@@ -83,10 +83,13 @@ void ProgramInterpreter::follow(std::span<const Reading> readings, Update& updat
 void ProgramInterpreter::interpret(std::span<const Reading> readings, Update& update) {
   update.first_detector = shot_.detectors;
   for (uint32_t r = 0; r < update.extent.rounds; r++, shot_.slot++) {
+    std::span<const EdgeChange> changes;
     for (; !readings.empty() && readings[0].round == update.extent.first.round + r;
-         readings = readings.subspan(1))
+         readings = readings.subspan(1)) {
       take(readings[0]);
-    add_effects(update.extent.first.round_in_shot + r, update.edges[r]);
+      if (!readings[0].changes.empty()) changes = readings[0].changes;
+    }
+    add_effects(update.extent.first.round_in_shot + r, update.edges[r], changes);
     update.slots.push_back(shot_.slot);
     shot_.detectors += program_->steps[shot_.slot].detectors;
   }
@@ -130,7 +133,8 @@ void ProgramInterpreter::take(const Reading& reading) {
   shot_.uses.push_back(use);
 }
 
-void ProgramInterpreter::add_effects(Round round, std::span<const EdgeIndex> edges) {
+void ProgramInterpreter::add_effects(Round round, std::span<const EdgeIndex> edges,
+                                     std::span<const EdgeChange> changes) {
   const auto require = [&](bool condition) {
     if (!condition) throw Error("the correction of round {} of a shot doesn't fit the program", round);
   };
@@ -140,8 +144,13 @@ void ProgramInterpreter::add_effects(Round round, std::span<const EdgeIndex> edg
   const std::vector<uint32_t>& places = program_->effects.of_edges[shot_.slot];
   for (const EdgeIndex edge : edges) {
     require(edge < places.size());
-    if (places[edge] == 0) continue;
     auto [back, bits] = program_->effects.distinct[places[edge]];
+    for (const EdgeChange& change : std::ranges::equal_range(changes, edge, {}, &EdgeChange::edge)) {
+      require(change.bits.size() == bits.size());
+      back = change.back;
+      std::ranges::copy(change.bits, bits.begin());
+    }
+    if (bits == BlockBits{}) continue;
     require(back <= current_);
     for (size_t use = current_ - back; use < uses.size(); use++) {
       if (use != current_ - back) bits = program_->frames.carry(uses[use - 1].block, uses[use].block, bits);

@@ -38,7 +38,7 @@ class ProgramInterpreter final : public Interpreter {
   /// For a shot whose earlier blocks were lost with the cursor. Nothing tells its detectors' numbers.
   void pass_over(std::span<const Reading> readings, Update& update);
   void take(const Reading& reading);
-  void add_effects(Round round, std::span<const EdgeIndex> edges);
+  void add_effects(Round round, std::span<const EdgeIndex> edges, std::span<const EdgeChange> changes);
   /// Those that no edge from round `end` on can change.
   void give_outcomes(Round end, Update& update);
 

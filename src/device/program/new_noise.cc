@@ -23,6 +23,13 @@ auto without_noise(const ParsedBlock& block) {
   return all;
 }
 
+/// Whether no outcome that is final by the first can change by the second.
+bool waits_long_enough(const Effects& first, const Effects& now) {
+  return std::ranges::equal(first.last_rounds, now.last_rounds, [](const auto& awaited, const auto& needed) {
+    return std::ranges::equal(awaited, needed, std::greater_equal());
+  });
+}
+
 }  // namespace
 
 NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_ptr<ParsedBlock>> blocks,
@@ -34,7 +41,8 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
                   cover.order.names[block]);
   }
   cover.blocks = blocks;
-  const auto [dem, graph] = find_errors(cover, error_model_of);
+  CoverErrors errors = find_errors(cover, error_model_of);
+  const auto& [dem, graph] = errors;
   size_t edges = 0;
   bool has_all = true;
   for (const Cover::Place& at : cover.places()) {
@@ -50,7 +58,13 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
                             .steered(Steering::kWeightsAndSlot);
     if (has_same_edges(program.model, model)) {
       program.check_joins(model);
-      return {std::move(blocks), model};
+      const Effects effects = find_effects({cover, std::move(errors), model}, program.frames);
+      if (effects.constants != program.effects.constants)
+        throw Error(
+            "the new noise takes an error that flips no detector across 0.5. Give that a block of its own");
+      auto changes = find_changes(cover, program.frames, program.effects, effects);
+      if (std::ranges::all_of(changes, std::ranges::empty) || waits_long_enough(program.effects, effects))
+        return {std::move(blocks), model, std::move(changes)};
     }
   }
   throw Error(
