@@ -94,6 +94,30 @@ std::vector<NodeId> fullest_replicas(ClientState& state, const StreamRecord& str
   return nodes;
 }
 
+/// The furthest cursor and the furthest end among a majority.
+std::optional<wire::Glance> glance_at(ClientState& state, const StreamRecord& stream) {
+  const size_t majority = stream.replicas.size() / 2 + 1;
+  for (const size_t enough : {majority, stream.replicas.size()}) {
+    std::vector<wire::Glance> all;
+    for (const Response& response :
+         ask_replicas(state.first_thread(), stream.replicas,
+                      wire::HasModel{.stream = stream.id, .wants_rounds = true, .wants_glance = true}, enough,
+                      state.options().check_interrupt)) {
+      if (response.answer.glance) all.push_back(*response.answer.glance);
+    }
+    if (all.size() < majority) continue;
+    wire::Glance found = std::ranges::max(all, {}, [](const wire::Glance& each) {
+      return std::pair(each.last ? each.last->end() : Position{}, each.notes.has_value());
+    });
+    found.cursor = std::ranges::max(all, {}, [](const wire::Glance& each) {
+                     return each.cursor.progress.position;
+                   }).cursor;
+    found.is_settled = std::ranges::all_of(all, &wire::Glance::is_settled);
+    return found;
+  }
+  return std::nullopt;
+}
+
 void discard(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
   // The node that deletes it adds its own copy's rounds to the cluster's count.
   ask(state,
@@ -198,8 +222,9 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
   return producer;
 }
 
-std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& name, const Model& model,
-                                                             const StreamOptions& options) {
+std::shared_ptr<ProducerHandle> Client::open_producer_handle(
+    const StreamName& name, const Model& model, const StreamOptions& options,
+    const std::function<void(const Model&)>& check_older) {
   if (model.bytes().size() > wire::kMaxModelBytes) {
     throw Error(
         "the compiled model has {} bytes, and a cluster takes at most {}: let its rounds repeat in a loop, "
@@ -223,13 +248,17 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
     if (!existing) throw;
     const uint8_t refused_rule = wanted.rule;
     if (!options.rule) wanted.rule = existing->rule;
+    const auto open_older = [&](const Model& stored) {
+      if (check_older) check_older(stored);
+      return open_as(state(), wanted, stored, timeout);
+    };
     for (const Model* former = model.former(); former != nullptr; former = former->former()) {
-      if (former->id() == existing->model_id) return open_as(state(), wanted, *former, timeout);
+      if (former->id() == existing->model_id) return open_older(*former);
     }
     if (existing->rule_version < model.version()) {
       const auto stored = model_of_stream(*state(), *existing, timeout);
       if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))
-        return open_as(state(), wanted, stored->model, timeout);
+        return open_older(stored->model);
     }
     if (wanted.rule == refused_rule) throw;
   }
@@ -289,6 +318,25 @@ bool Client::approach(const StreamRecord& stream, double load) {
     }
   });
   return 2 * prompt > stream.replicas.size();
+}
+
+bool Client::check_stream(const StreamName& name, const std::function<void(const wire::Glance&)>& check) {
+  const std::optional<StreamRecord> stream = find(*state(), name, Timeout(Clock::now(), kCatalogTimeout));
+  if (!stream) return false;
+  // A replica hears late that rounds are committed. A stream that stays unsettled for so long is in use.
+  const Time deadline = Clock::now() + std::chrono::seconds(3);
+  for (ChangeSignal never; const std::optional<wire::Glance> glance = glance_at(*state(), *stream);) {
+    const bool is_sure = glance->is_settled || Clock::now() > deadline;
+    try {
+      check(*glance);
+      if (is_sure || glance->notes || !glance->last) break;
+    } catch (const Error&) {
+      if (is_sure) throw;
+    }
+    never.wait(
+        std::chrono::milliseconds(20), [] { return false; }, options_.check_interrupt);
+  }
+  return true;
 }
 
 bool Client::has_stream(const StreamName& name) {

@@ -18,6 +18,9 @@
 namespace seamgrid {
 
 struct StreamRecord;
+namespace wire {
+struct Glance;
+}
 
 struct StreamName {
   std::string user;  ///< Empty for the client's own.
@@ -189,9 +192,15 @@ class Client {
 
   // For bindings to other languages, which put each handle in an `OwnedHandle` (client/stream_handle.h).
 
-  std::shared_ptr<ProducerHandle> open_producer_handle(const StreamName& name, const Model& model,
-                                                       const StreamOptions& options);
-  /// `check_model` may throw to refuse the stream, before anyone is fenced.
+  /// Lets `check` refuse the stream by throwing `Error`, before anyone is fenced. It sees how the stream
+  /// stands, unless too few replicas can tell. So it doesn't replace a check after opening. False if there is
+  /// no such stream.
+  bool check_stream(const StreamName& name, const std::function<void(const wire::Glance&)>& check);
+  /// `check_older` may do the same, if the stream has an earlier release's form of the model.
+  std::shared_ptr<ProducerHandle> open_producer_handle(
+      const StreamName& name, const Model& model, const StreamOptions& options,
+      const std::function<void(const Model&)>& check_older = {});
+  /// `check_model` may do the same.
   std::shared_ptr<ConsumerHandle> open_consumer_handle(
       const StreamName& name, std::optional<GridShape> grid = {}, std::function<void()> on_readable = {},
       const std::function<void(const Model&)>& check_model = {});

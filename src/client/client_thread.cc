@@ -78,4 +78,16 @@ std::shared_ptr<UserWindow> ClientThread::window_of(const std::string& user) {
   return windows_.try_emplace(user, std::make_shared<UserWindow>(window_)).first->second;
 }
 
+std::vector<Requests::Response> ask_replicas(ClientThread& thread, const std::vector<NodeId>& replicas,
+                                             const wire::HasModel& request, size_t enough,
+                                             const std::function<void()>& check_interrupt) {
+  using Responses = std::vector<Requests::Response>;
+  const Call<Responses> call(thread, [&](ClientCore& core, Callback<Responses> done) {
+    for (const NodeId node : replicas) core.links().keep(node);
+    return core.requests().ask_each(replicas, request, core.loop().now() + std::chrono::seconds(2),
+                                    std::move(done), enough);
+  });
+  return call.get(check_interrupt);
+}
+
 }  // namespace seamgrid

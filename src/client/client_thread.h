@@ -93,4 +93,9 @@ class Call {
   const std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+/// The answers that come within two seconds, or until there are `enough`.
+std::vector<Requests::Response> ask_replicas(ClientThread& thread, const std::vector<NodeId>& replicas,
+                                             const wire::HasModel& request, size_t enough,
+                                             const std::function<void()>& check_interrupt);
+
 }  // namespace seamgrid

@@ -179,9 +179,13 @@ Bytes CircuitConverter::state() const {
                     soft_ ? soft_->recent() : std::vector<uint32_t>()});
 }
 
-void CircuitConverter::restore(ByteView bytes, const Extent& last) {
-  if (std::get<0>(unpack<std::tuple<uint64_t>>(bytes)) != steps_.fingerprint() || last.shot_length != length_)
+void CircuitConverter::check_is_own(ByteView state, const Extent& last) const {
+  if (std::get<0>(unpack<std::tuple<uint64_t>>(state)) != steps_.fingerprint() || last.shot_length != length_)
     throw Error("its shot under way has another circuit or length");
+}
+
+void CircuitConverter::restore(ByteView bytes, const Extent& last) {
+  check_is_own(bytes, last);
   State state = unpack<State>(bytes);
   converted_ = state.converted;
   tape_ = Tape(steps_.lookback(), state.recent);

@@ -24,6 +24,7 @@ class CircuitConverter final : public Converter {
   uint64_t taken() const override { return converted_ + tape_.held(); }
   uint64_t converted() const override { return converted_; }
   Bytes state() const override;
+  void check_is_own(ByteView state, const Extent& last) const override;
   void restore(ByteView state, const Extent& last) override;
   void give_held_rounds(Outbox& outbox) override;
   void forget_from(Round end) override;

@@ -23,10 +23,12 @@ class ClusterLine final : public Line {
   ClusterLine(const Model& model, const DeviceOptions& options, std::function<void()> on_readable)
       : name_(options.stream),
         producer_(options.cluster->open_producer_handle(
-            options.stream, model, {.rule = options.rule, .low_latency = options.low_latency})),
+            options.stream, model, {.rule = options.rule, .low_latency = options.low_latency},
+            [&](const Model& stored) {
+              if (!is_form_of(stored, model))
+                throw Error("stream \"{}\" has an earlier release's model, so it is no device's", name_.name);
+            })),
         consumer_(options.cluster->open_consumer_handle(options.stream, {}, on_readable)) {
-    if (!is_form_of(consumer_->model(), model))
-      throw Error("{} has an earlier release's model, so it is no device's", producer_->title());
     producer_->watch([on_readable = std::move(on_readable)](Round) { on_readable(); });
     if (options.refuses_ahead) producer_->refuse_ahead();
   }

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/pack.h"
+#include "protocol/messages.h"
 #include "rounds/codec.h"
 
 namespace seamgrid {
@@ -25,6 +26,35 @@ Record unpack_record(ByteView bytes) {
   throw Error("its cursor or its rounds aren't a device's");
 }
 
+constexpr const char* kOthers =
+    "its unread rounds are of a program with other blocks or observables. Read them with that one first";
+
+/// c689fd7a saved no fingerprint.
+bool is_others(uint64_t saved, uint64_t own) { return saved != 0 && saved != own; }
+
+/// Those of the checks of `Core::resume` that need only the cursor and the last note.
+void check_glance(const wire::Glance& glance, const Converter& converter, uint64_t fingerprint) {
+  const Position& read_until = glance.cursor.progress.position;
+  if (glance.cursor.state.size() != 0 &&
+      is_others(unpack_record<SavedState>(glance.cursor.state.view()).fingerprint, fingerprint) &&
+      read_until.round_in_shot != 0)
+    throw Error(kOthers);
+  if (!glance.last || !glance.notes || glance.last->end().round <= read_until.round) return;
+  if (glance.notes->empty()) throw Error("its unread rounds aren't a device's");
+  const Note note = unpack_record<Note>(glance.notes->front().view());
+  if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
+  if (glance.last->end().round_in_shot != 0) converter.check_is_own(note.converter, *glance.last);
+}
+
+/// Its errors name the stream.
+void for_resuming(const std::string& name, const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Error& error) {
+    throw Error("can't resume stream \"{}\": {}", name, error.what());
+  }
+}
+
 }  // namespace
 
 Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
@@ -32,19 +62,23 @@ Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Con
     : name_(options.stream.name),
       check_interrupt_(options.check_interrupt),
       event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      line_(
-          (options.cluster ? open_cluster_line : open_local_line)(model, options, [this] { on_readable(); })),
+      line_(open_line(model, options, *converter, *interpreter)),
       model_(std::make_shared<const Model>(line_->saves() ? *line_->stored_model() : model)),
       converter_(std::move(converter)),
       interpreter_(std::move(interpreter)) {
   if (event_.get() < 0) throw Error("can't open a device: this process has too many files open");
   const Past past = line_->past();
-  try {
-    resume(past);
-  } catch (const Error& error) {
-    throw Error("can't resume stream \"{}\": {}", name_, error.what());
-  }
+  for_resuming(name_, [&] { resume(past); });
   line_->before_saving([this] { send_or_report(); });
+}
+
+std::unique_ptr<Line> Core::open_line(const Model& model, const DeviceOptions& options,
+                                      const Converter& converter, const Interpreter& interpreter) {
+  if (options.cluster == nullptr) return open_local_line(model, options, [this] { on_readable(); });
+  options.cluster->check_stream(options.stream, [&](const wire::Glance& glance) {
+    for_resuming(name_, [&] { check_glance(glance, converter, interpreter.fingerprint()); });
+  });
+  return open_cluster_line(model, options, [this] { on_readable(); });
 }
 
 void Core::resume(const Past& past) {
@@ -55,10 +89,7 @@ void Core::resume(const Past& past) {
   const bool is_partial = saved_.format != interpreter_->format();
   saved_.failed |= is_partial && interpreter_->outdates_earlier_states();
   const uint64_t fingerprint = interpreter_->fingerprint();
-  const auto is_others = [&](uint64_t saved) { return saved != 0 && saved != fingerprint; };
-  constexpr const char* kOthers =
-      "its unread rounds are of a program with other blocks or observables. Read them with that one first";
-  if (is_others(saved_.fingerprint)) {
+  if (is_others(saved_.fingerprint, fingerprint)) {
     if (read_until_.round_in_shot != 0) throw Error(kOthers);
     saved_.interpreter.clear();
   }
@@ -77,7 +108,7 @@ void Core::resume(const Past& past) {
     Note note = unpack_record<Note>(bytes.view());
     if (note.first > last.end) break;
     if (note.end > read_until_.round) {
-      if (is_others(note.fingerprint)) throw Error(kOthers);
+      if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
       converter_->add_unnoted(note);
     }
     for (Reading& reading : note.readings) {

@@ -76,6 +76,9 @@ class Core {
  private:
   friend DeviceStream;
 
+  /// It fences nobody for a stream that it can see it would refuse.
+  std::unique_ptr<Line> open_line(const Model& model, const DeviceOptions& options,
+                                  const Converter& converter, const Interpreter& interpreter);
   void resume(const Past& past);
   void on_readable();
   /// Says on standard error what can't be sent, unless it has said just that before.

@@ -23,7 +23,9 @@ class Converter {
   virtual uint64_t converted() const = 0;
   /// Enough to go on in mid-shot, after the last round that it gave.
   virtual Bytes state() const = 0;
-  /// That round ended `last`. Throws `Error` if the state is malformed, or of another circuit.
+  /// That round ended `last`. Throws `Error` if the state is of another circuit.
+  virtual void check_is_own(ByteView state, const Extent& last) const = 0;
+  /// Likewise, and if it is malformed.
   virtual void restore(ByteView state, const Extent& last) = 0;
   /// Of the batch with this note. Throws `Error` if that is malformed.
   virtual Unnoted unnoted(const Note& /*note*/) const { return {}; }

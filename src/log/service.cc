@@ -444,6 +444,11 @@ bool Service::check_abandoned(StreamId stream) {
   return replica != nullptr && state_->abandonment.check(*replica);
 }
 
+std::optional<Extent> Service::last_committed(StreamId stream) const {
+  const Replica* replica = state_->find(stream);
+  return replica == nullptr ? std::nullopt : replica->checkpoint_at(replica->commit()).last;
+}
+
 std::optional<StreamView> Service::view(StreamId stream) const {
   const Replica* replica = state_->find(stream);
   if (replica == nullptr) return std::nullopt;

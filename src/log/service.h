@@ -229,6 +229,8 @@ class Service {
   bool check_abandoned(StreamId stream);
 
   std::optional<StreamView> view(StreamId stream) const;
+  /// The last of its committed batches, even if that is discarded.
+  std::optional<Extent> last_committed(StreamId stream) const;
   /// All 0 if the stream isn't here.
   EntryCounts entry_counts(StreamId stream) const;
   /// Its own copy, which a quorum may have passed, or may not hold yet. Empty if the stream isn't here.

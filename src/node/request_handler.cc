@@ -153,10 +153,29 @@ struct RequestHandler {
     reply({.notes = std::move(page)});
   }
 
+  std::optional<wire::Glance> glance_at(StreamId stream) const {
+    const auto view = parts.log.view(stream);
+    if (!view || view->catching_up) return std::nullopt;
+    wire::Glance glance{.cursor = parts.log.cursor(stream),
+                        .last = parts.log.last_committed(stream),
+                        .is_settled = view->committed == view->end};
+    if (view->committed.round <= view->first_round) return glance;
+    try {
+      roundlog::ReadPoint point{stream, view->committed.round - 1};
+      if (const std::optional<RoundBatch> batch = parts.log.read(point))
+        find_notes(batch->defects, glance.notes.emplace());
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+    glance.is_settled &= glance.notes.has_value();
+    return glance;
+  }
+
   void operator()(const wire::HasModel& request) const {
     if (request.wants_rounds) {
-      if (record(request.stream)) reply({.rounds = acknowledged(request.stream)});
-      return;
+      if (!record(request.stream)) return;
+      return reply({.rounds = acknowledged(request.stream),
+                    .glance = request.wants_glance ? glance_at(request.stream) : std::nullopt});
     }
     if (request.notes) return give_notes(request.stream, *request.notes);
     with_model(request.stream, [reply = reply](const Blob&) { reply({}); });

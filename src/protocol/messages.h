@@ -123,13 +123,33 @@ struct Notes {
   SG_FIELDS(notes, until)
 };
 
+/// How a stream stands at one replica. Asking fences nobody.
+struct Glance {
+  roundlog::SavedCursor cursor;
+  std::optional<Extent> last;  ///< The last batch that is known to be committed.
+  std::optional<std::vector<Blob>>
+      notes;                ///< Of the batch with the last round, unless it is discarded or not at hand.
+  bool is_settled = false;  ///< Asking again would tell no more, unless a client acts.
+  SG_FIELDS(cursor, last, notes, is_settled)
+};
+
+/// Asks a replica to admit the stream's next batches as if they were one.
+struct RoomWanted {
+  Round until = 0;
+  uint64_t bytes = 0;  ///< With each batch's overhead.
+  SG_FIELDS(until, bytes)
+};
+
 /// Whether the node has the model of this stream.
 struct HasModel {
   StreamId stream = 0;
   /// Asks for these instead. An earlier release ignores this, but would reject a new kind of request.
   std::optional<NotesWanted> notes;
   bool wants_rounds = false;  ///< Asks for `Response::rounds` instead.
-  SG_FIELDS(stream, notes, wants_rounds)
+  // Each of these comes with `wants_rounds`, which is all that an earlier release answers.
+  bool wants_glance = false;
+  std::optional<RoomWanted> room;
+  SG_FIELDS(stream, notes, wants_rounds, wants_glance, room)
 };
 
 struct GetModel {
@@ -169,7 +189,11 @@ struct Response {
   uint64_t revision = 0;  ///< Of the node's copy of the catalog.
   std::optional<Notes> notes;
   Round rounds = 0;  ///< That the node has of the stream, and knows to be acknowledged.
-  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes, rounds)
+  std::optional<Glance> glance;
+  /// Why `RoomWanted` isn't granted. It is hopeless if no reading would help.
+  std::optional<roundlog::Refused> no_room;
+  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes, rounds, glance,
+            no_room)
 };
 
 /// Asks what has become of a stream that a replica disowned.

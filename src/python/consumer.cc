@@ -55,15 +55,39 @@ std::tuple<uint64_t, Round, Round> to_tuple(const Position& at) {
   return {at.shot, at.round_in_shot, at.round};
 }
 
+/// Of the shot that the cursor lies in. Throws `Error` if its state doesn't tell.
+ShotTotal total_in(const roundlog::SavedCursor& cursor, const Model& model, std::string_view title) {
+  const size_t width = (model.observable_count() + 7) / 8;
+  const ByteView state = cursor.state.view();
+  const Position& at = cursor.progress.position;
+  if (cursor.is_bare || state.empty()) {
+    if (at.round_in_shot == 0) return {};
+    throw Error(
+        "{}: its cursor is in round {} of shot {}, and lacks that shot's observables so far. Read on "
+        "with the program that saved it, until it confirms the end of a shot",
+        title, at.round_in_shot, at.shot);
+  }
+  if (state[0] != kStateVersion) {
+    throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);
+  }
+  const uint32_t last_bits = model.observable_count() % 8;
+  if (state.size() < 2 + width || state[1] > 1 || (last_bits != 0 && state[1 + width] >> last_bits != 0))
+    throw Error("{}: its cursor has the state of a program that isn't this package", title);
+  ShotTotal total{std::vector<uint64_t>((width + 7) / 8), state[1] != 0};
+  std::copy_n(state.data() + 2, width, reinterpret_cast<uint8_t*>(total.observables.data()));
+  return total;
+}
+
 /// A consumer that gives corrections shot by shot. Reading has two steps, so that an interrupt loses nothing:
 /// a `peek` makes the result and leaves it in place, and `take` removes it.
 class PartConsumer {
  public:
   PartConsumer(Client& client, const StreamName& name, bool finds_gaps)
-      : consumer_(client.open_consumer_handle(name, {}, {}, std::bind_front(check_model, finds_gaps))),
+      : consumer_(client.open_consumer_handle(
+            name, {}, {}, std::bind_front(check_stream, std::ref(client), name, finds_gaps))),
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
-        tracker_(model_, total_in(handle().saved())),
+        tracker_(model_, total_in(handle().saved(), model_, handle().title())),
         taken_until_(handle().saved().progress.position) {
     if (finds_gaps) gaps_.emplace(model_, handle().rule());
   }
@@ -177,34 +201,15 @@ class PartConsumer {
   }
 
  private:
-  static void check_model(bool finds_gaps, const Model& model) {
+  static void check_stream(Client& client, const StreamName& name, bool finds_gaps, const Model& model) {
     const ShotTracker refuses_programs(model);
     if (finds_gaps) StreamGaps::check_model(model);
+    client.check_stream(name, [&](const wire::Glance& glance) {
+      total_in(glance.cursor, model, fmt::format("stream \"{}\"", name.name));
+    });
   }
 
   size_t header_size() const { return 2 + width_; }
-
-  ShotTotal total_in(const roundlog::SavedCursor& cursor) const {
-    const ByteView state = cursor.state.view();
-    const Position& at = cursor.progress.position;
-    if (cursor.is_bare || state.empty()) {
-      if (at.round_in_shot == 0) return {};
-      throw Error(
-          "{}: its cursor is in round {} of shot {}, and lacks that shot's observables so far. Read on "
-          "with the program that saved it, until it confirms the end of a shot",
-          handle().title(), at.round_in_shot, at.shot);
-    }
-    if (state[0] != kStateVersion) {
-      throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);
-    }
-    const uint32_t last_bits = model_.observable_count() % 8;
-    if (state.size() < header_size() || state[1] > 1 ||
-        (last_bits != 0 && state[1 + width_] >> last_bits != 0))
-      throw Error("{}: its cursor has the state of a program that isn't this package", handle().title());
-    ShotTotal total{std::vector<uint64_t>((width_ + 7) / 8), state[1] != 0};
-    std::copy_n(state.data() + 2, width_, reinterpret_cast<uint8_t*>(total.observables.data()));
-    return total;
-  }
 
   ByteView observables_of(const Parts& batch, size_t part) const {
     return ByteView(batch.observables).subspan(part * width_, width_);

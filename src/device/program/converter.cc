@@ -180,9 +180,13 @@ Bytes ProgramConverter::state() const {
                     tape_.recent(tape_.held())});
 }
 
-void ProgramConverter::restore(ByteView bytes, const Extent& /*last*/) {
-  if (std::get<0>(unpack<std::tuple<uint64_t>>(bytes)) != program_->fingerprint)
+void ProgramConverter::check_is_own(ByteView state, const Extent& /*last*/) const {
+  if (std::get<0>(unpack<std::tuple<uint64_t>>(state)) != program_->fingerprint)
     throw Error("its shot under way has other blocks");
+}
+
+void ProgramConverter::restore(ByteView bytes, const Extent& last) {
+  check_is_own(bytes, last);
   State state = unpack<State>(bytes);
   shot_ = {state.taken,
            {state.path.begin(), state.path.end()},

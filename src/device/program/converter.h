@@ -28,6 +28,7 @@ class ProgramConverter final : public Converter {
   uint64_t taken() const override { return shot_.taken; }
   uint64_t converted() const override { return shot_.taken; }
   Bytes state() const override;
+  void check_is_own(ByteView state, const Extent& last) const override;
   void restore(ByteView state, const Extent& last) override;
   Unnoted unnoted(const Note& note) const override;
   void recall(const Reading& reading) override;
