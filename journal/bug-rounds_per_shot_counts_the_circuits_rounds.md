@@ -12,4 +12,4 @@
 
 **What was weighed:** Counting passes instead would silently change such a program's shots.
 
-**Left open:** A pass of several rounds, as in a honeycomb code, looks just like a loop that was written out twice. There the number still counts the model's rounds.
+Passes of several rounds, and C++, [came later](bug-rounds_per_shot_counts_passes_of_several_rounds.md).

@@ -168,13 +168,22 @@ class DeviceStream:
     def flush_unless_stuck(self) -> None: ...
     def save(self, *, already_raising: bool) -> None: ...
 
+class ShotLength:
+    def __init__(self, rounds: int, /) -> None: ...
+    @staticmethod
+    def in_model_rounds(rounds: int, /) -> ShotLength: ...
+
+def check_counts_passes(
+    client: Client, name: StreamName, model: Model, length: int, in_pass: int, is_circuit: bool, /
+) -> None: ...
+
 class Device(DeviceStream):
     def __init__(
         self,
         circuit: str,
         model: Model,
         options: DeviceOptions,
-        rounds_per_shot: int | None,
+        rounds_per_shot: ShotLength | None,
         soft_dem: str | None,
         /,
         *,

@@ -2,34 +2,36 @@
 
 import stim
 
-from seamgrid._core import Error
-from seamgrid.model import ENDLESS, Model, ModelRounds
+from seamgrid import _core
+from seamgrid.model import Model, ModelRounds
 
-_LONGEST_PERIOD = 1000  # That is looked for, in rounds.
+
+def shot_length(rounds_per_shot: int) -> _core.ShotLength:
+    if not 0 <= rounds_per_shot < 2**64:
+        raise _core.Error(f"a shot can't have {rounds_per_shot} rounds")
+    if isinstance(rounds_per_shot, ModelRounds):
+        return _core.ShotLength.in_model_rounds(rounds_per_shot)
+    return _core.ShotLength(rounds_per_shot)
 
 
 def check_counts_passes(
-    rounds_per_shot: int | None, source: stim.Circuit | stim.DetectorErrorModel, model: Model
+    client: _core.Client,
+    name: _core.StreamName,
+    length: int,
+    source: stim.Circuit | stim.DetectorErrorModel,
+    model: Model,
 ) -> None:
-    """Raises `Error` for a bare number, if a round of the model holds several passes of the loop."""
-    if rounds_per_shot in (None, ENDLESS) or isinstance(rounds_per_shot, ModelRounds):
+    """Raises `Error` for a bare number that could count the passes of a producer's source."""
+    if isinstance(length, ModelRounds) or not 0 < length < 2**64:
         return
     kinds = stim.CircuitRepeatBlock | stim.DemRepeatBlock
     loops = [
         (step.repeat_count, _detectors_in(step.body_copy())) for step in source if isinstance(step, kinds)
     ]
     _, in_pass = max(loops, key=lambda loop: loop[0] * loop[1], default=(0, 0))
-    longer = next(filter(model.allows_length, range(model.rounds + 1, model.rounds + _LONGEST_PERIOD)), None)
-    if longer is None:
-        return
-    added = model.first_detector(longer, rounds_per_shot=longer) - model.num_detectors
-    in_round = added / (longer - model.rounds)
-    if in_round > in_pass > 0:
-        raise Error(
-            f"each of this model's {model.rounds} rounds holds {in_round / in_pass:g} passes of the loop, "
-            f"so `rounds_per_shot={rounds_per_shot}` could count either. Give a circuit "
-            "of the length that you want, or the `rounds` of its `Model`"
-        )
+    _core.check_counts_passes(
+        client, name, model._compiled, length, in_pass, isinstance(source, stim.Circuit)
+    )
 
 
 def _detectors_in(body: stim.Circuit | stim.DetectorErrorModel) -> int:

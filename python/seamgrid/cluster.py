@@ -78,7 +78,10 @@ class Cluster(SavedOnLeaving):
                 if circuit is None
                 else Model.from_stim_circuit(circuit)
             )
-            check_counts_passes(rounds_per_shot, source, model)
+            if rounds_per_shot is not None:
+                check_counts_passes(
+                    self._handle, _core.StreamName(user, name), rounds_per_shot, source, model
+                )
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         length = model.rounds if rounds_per_shot is None else rounds_per_shot

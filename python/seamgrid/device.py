@@ -12,7 +12,7 @@ from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
 from seamgrid._exact_text import exact_text
 from seamgrid._saving import is_worker
-from seamgrid._shot_length import check_counts_passes
+from seamgrid._shot_length import shot_length
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
@@ -71,14 +71,12 @@ class Device(DeviceStream):
         """
         if not isinstance(circuit, stim.Circuit):
             raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
-        if rounds_per_shot is not None and not 0 <= rounds_per_shot < 2**64:
-            raise _core.Error(f"a shot can't have {rounds_per_shot} rounds")
+        length = None if rounds_per_shot is None else shot_length(rounds_per_shot)
         blocks = blocks_when_full(_to.when_full)
         dem = error_model(circuit) if dem is None else dem
         if soft_readout and isinstance(dem, Model):
             raise _core.Error("soft readout needs probabilities, which a Model lacks: give the error model")
         model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
-        check_counts_passes(rounds_per_shot, circuit, model)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         if soft_readout and buffer:
@@ -91,7 +89,7 @@ class Device(DeviceStream):
             exact_text(circuit),
             model._compiled,
             _to.options(rule),
-            rounds_per_shot,
+            length,
             str(dem) if soft_readout else None,
             keeps_windows=buffer is not None,
         )

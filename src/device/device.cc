@@ -19,9 +19,13 @@ auto for_the_circuit(const auto& make) {
 }
 
 std::unique_ptr<device::Core> make_core(std::string_view text, const Model& model,
-                                        const DeviceOptions& options, Round length,
+                                        const DeviceOptions& options, ShotLength wanted,
                                         std::optional<std::string_view> soft_dem, bool keeps_windows) {
   const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
+  const Round length = wanted.rounds;
+  if (wanted.is_bare)
+    device::check_counts_passes(options.cluster, options.stream, model, length,
+                                device::detectors_in_pass(circuit), /*is_circuit=*/true);
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
@@ -46,9 +50,10 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
 }  // namespace
 
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
-               std::optional<Round> rounds_per_shot, std::optional<std::string_view> soft_dem,
+               std::optional<ShotLength> rounds_per_shot, std::optional<std::string_view> soft_dem,
                bool keeps_windows)
-    : DeviceStream(make_core(circuit, model, options, rounds_per_shot.value_or(model.source_length()),
+    : DeviceStream(make_core(circuit, model, options,
+                             rounds_per_shot.value_or(ShotLength::in_model_rounds(model.source_length())),
                              soft_dem, keeps_windows)) {
   if (soft_dem)
     core_->with_converter<CircuitConverter>([&](auto& converter) { converter.soft()->suit(this->model()); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "device/shot_length.h"
 #include "device/stream.h"
 
 namespace seamgrid {
@@ -25,7 +26,7 @@ class Device final : public DeviceStream {
   /// piece's probabilities then replace the circuit's own readout noise. The windows are widened for leaks,
   /// unless it `keeps_windows`.
   Device(std::string_view circuit, const Model& model, const DeviceOptions& options = {},
-         std::optional<Round> rounds_per_shot = {}, std::optional<std::string_view> soft_dem = {},
+         std::optional<ShotLength> rounds_per_shot = {}, std::optional<std::string_view> soft_dem = {},
          bool keeps_windows = false);
 
   /// Takes any number of measurements, which may run on into later shots. It takes none if it throws `Error`

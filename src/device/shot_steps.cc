@@ -47,10 +47,14 @@ constexpr Obstacle kRecAcrossLoop =
     "no `rec` after the loop may reach across the rounds that repeat. Include that result in its observable "
     "before the loop, or give a circuit of the length that you want";
 
-std::variant<Loop, Obstacle> find_loop(const Circuit& circuit, const Model& model) {
-  const auto largest = std::ranges::max_element(circuit.instructions, {}, [](const Instruction& each) {
+auto find_largest(const Circuit& circuit) {
+  return std::ranges::max_element(circuit.instructions, {}, [](const Instruction& each) {
     return each.counts.measurements == 0 ? 0 : __uint128_t{each.counts.detectors} * each.passes;
   });
+}
+
+std::variant<Loop, Obstacle> find_loop(const Circuit& circuit, const Model& model) {
+  const auto largest = find_largest(circuit);
   const auto [head, period, tail] = model.folding();
   const Round length = model.source_length();
   if (largest->body.empty() || largest->counts.detectors == 0 || largest->counts.measurements == 0 ||
@@ -158,6 +162,11 @@ void check_match(const Circuit& circuit, const Model& model, Round shot_length) 
 }
 
 }  // namespace
+
+uint64_t detectors_in_pass(const Circuit& circuit) {
+  const auto largest = find_largest(circuit);
+  return circuit.instructions.empty() || largest->body.empty() ? 0 : largest->counts.detectors;
+}
 
 UnrolledShot unroll_shot(const Circuit& circuit, const Model& model, Round shot_length) {
   const std::variant<Loop, Obstacle> found = find_loop(circuit, model);

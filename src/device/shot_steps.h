@@ -22,6 +22,9 @@ std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Roun
   return folding;
 }
 
+/// In one pass of its largest loop, or 0 if it has none.
+uint64_t detectors_in_pass(const circuit::Circuit& circuit);
+
 /// A shot of a circuit, perhaps with another number of passes.
 struct UnrolledShot {
   circuit::Unrolled instructions;

@@ -105,9 +105,13 @@ void bind_device(nb::module_& module) {
   bind_stream(module);
   bind_program(module);
   bind_soft_decoder(module);
+  nb::class_<ShotLength>(module, "ShotLength")
+      .def(nb::init<Round>())
+      .def_static("in_model_rounds", &ShotLength::in_model_rounds);
+  module.def("check_counts_passes", &device::check_counts_passes, WithoutGil());
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
-      .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<Round>,
+      .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<ShotLength>,
                     std::optional<std::string_view>, bool>(),
            nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg("keeps_windows"),
            WithoutGil())
