@@ -14,4 +14,4 @@ Pinning such a result for other lengths would be a guess at what the user means,
 
 **Test:** `test_a_rec_may_reach_across_the_loop`, `test_such_a_circuit_has_no_other_length` and `test_a_rec_may_reach_far_into_a_loop_of_any_length_that_holds_it`, against `stim m2d`.
 
-**Cost:** Such a circuit counts in full towards the limit on targets. A stored device that ran one at another length, and so gave wrong observables, no longer opens. Its rounds stay, and a consumer can read their corrections.
+**Cost:** Such a circuit counts in full towards the limit on targets. A stored device that ran one at another length, and so gave wrong observables, [takes no more measurements](bug-a_stored_device_with_a_rec_across_its_loop_opens.md).

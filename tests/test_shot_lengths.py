@@ -31,5 +31,33 @@ def test_a_bare_length_resumes_only_a_stream_that_has_it(
     with opening(name, circuit, rounds_per_shot=rounds) as end:
         end.append_measurements(circuit.compile_sampler(seed=1).sample(2))
     with pytest.raises(sg.Error, match="could count either"):
-        opening(name, circuit, rounds_per_shot=2 * rounds)
+        opening(name, circuit, rounds_per_shot=rounds + 10)
     assert opening(name, circuit, rounds_per_shot=int(rounds)).position.shot == 2
+
+
+@pytest.mark.parametrize(("length", "reopened"), [(40, 40), (11, 11), (40, None)])
+def test_a_device_of_c689fd7a_with_a_rec_across_its_loop_opens(
+    cluster_file: Path, length: int, reopened: int | None
+) -> None:
+    circuit, longer = (tossed_memory(rounds, "OBSERVABLE_INCLUDE(0) {}") for rounds in (10, length))
+    name, bits = uuid.uuid4().hex, longer.compile_sampler(seed=1).sample(20)
+    script = f"""
+import seamgrid, stim
+client = seamgrid.Cluster({str(cluster_file)!r})
+with client.open_device({name!r}, {circuit!r}, rounds_per_shot={length}) as old:
+    old.append_measurements({bits.tolist()})
+    old.append_measurements({bits[0, : 41 * bool(reopened)].tolist()})
+    old.read(120)
+    old.confirm(b"tally")
+"""
+    subprocess.run([release("c689fd7a") / ".venv" / "bin" / "python", "-c", script], check=True)
+    device = sg.Cluster(cluster_file).open_device(name, circuit, rounds_per_shot=reopened)
+    assert (device.position, device.state) == ((20, 41 * bool(reopened)), b"tally")
+    if reopened:
+        with pytest.raises(sg.Error, match="reach across"):
+            device.append_measurements(bits[0, 41:])
+    device.close(120)
+    updates = list(device)[:19]
+    events = longer.compile_m2d_converter().convert(measurements=bits[1:], append_observables=False)
+    assert np.array_equal([each.prediction for each in updates], sg.Decoder(longer).decode_batch(events))
+    assert all(each.failed and not each.final.any() for each in updates)

@@ -72,7 +72,12 @@ CircuitConverter::CircuitConverter(ShotSteps steps, const Model& model, Round sh
   }
 }
 
+void CircuitConverter::check_takes_any() const {
+  if (!refusal_.empty()) throw Error("{}", refusal_);
+}
+
 void CircuitConverter::check_row_width(uint64_t width) const {
+  check_takes_any();
   const Folding& folding = steps_.folding();
   if (width == in_shot_ && taken() != 0) {
     throw Error(
@@ -91,6 +96,7 @@ void CircuitConverter::check_row_width(uint64_t width) const {
 }
 
 ByteView CircuitConverter::take(const Measurements& piece) {
+  check_takes_any();
   const bool starts_shot = taken() == 0 && !piece.bits.empty();
   if (!piece.sweep_bits.empty()) {
     const uint64_t later =
@@ -127,6 +133,7 @@ void CircuitConverter::append(const Measurements& piece, Outbox& outbox) {
 void CircuitConverter::end_shot(const Measurements& rest, Outbox& outbox) {
   const uint64_t total = taken() + rest.bits.size();
   if (total == 0) return;
+  check_takes_any();
   if (length_ != kEndless && total != in_shot_) {
     throw Error("a shot can't end after {} measurements: it needs {}. To end it unfinished, seal it", total,
                 in_shot_);
@@ -166,7 +173,7 @@ void CircuitConverter::forget_shot() {
 }
 
 void CircuitConverter::give_held_rounds(Outbox& outbox) {
-  if (taken() != 0) convert(length_, 0, outbox);
+  if (taken() != 0 && refusal_.empty()) convert(length_, 0, outbox);
 }
 
 void CircuitConverter::forget_from(Round /*end*/) {
@@ -180,6 +187,7 @@ Bytes CircuitConverter::state() const {
 }
 
 void CircuitConverter::check_is_own(ByteView state, const Extent& last) const {
+  if (!refusal_.empty()) return;
   if (std::get<0>(unpack<std::tuple<uint64_t>>(state)) != steps_.fingerprint() || last.shot_length != length_)
     throw Error("its shot under way has another circuit or length");
 }
@@ -188,6 +196,7 @@ void CircuitConverter::restore(ByteView bytes, const Extent& last) {
   check_is_own(bytes, last);
   State state = unpack<State>(bytes);
   converted_ = state.converted;
+  if (!refusal_.empty()) return;
   tape_ = Tape(steps_.lookback(), state.recent);
   if (soft_) soft_->restore(state.recent_chances);
   sweep_bits_ = std::move(state.sweep_bits);

@@ -12,6 +12,8 @@ class CircuitConverter final : public Converter {
  public:
   /// `soft` is null unless the readout is.
   CircuitConverter(ShotSteps steps, const Model& model, Round shot_length, std::unique_ptr<SoftTape> soft);
+  /// Unless this is empty, it throws it for any measurements, and so needs no steps that fit the stream.
+  void refuse_all(std::string refusal) { refusal_ = std::move(refusal); }
 
   // As in `Device`.
   void append(const Measurements& piece, Outbox& outbox);
@@ -30,6 +32,7 @@ class CircuitConverter final : public Converter {
   void forget_from(Round end) override;
 
  private:
+  void check_takes_any() const;
   /// Puts the piece on the tape. Returns the sweep bits of the shots after the one that is then under way.
   ByteView take(const Measurements& piece);
   void take_sweep_bits(ByteView& rows);
@@ -43,6 +46,7 @@ class CircuitConverter final : public Converter {
   /// By each round before the last at which an observable becomes final: all that then are.
   std::map<Round, Words> early_finals_;
   Words all_observables_;
+  std::string refusal_;
 
   Tape tape_;
   const std::unique_ptr<SoftTape> soft_;

@@ -19,7 +19,8 @@ static_assert(3 * (kMaxObservables / 64 * 9) + 64 + DeviceStream::kMaxState <= k
 
 class CircuitInterpreter final : public Interpreter {
  public:
-  explicit CircuitInterpreter(const Model& model) : model_(model), words_(model.observables(0).size()) {}
+  CircuitInterpreter(const Model& model, std::function<bool(Round)> moves_recs)
+      : model_(model), moves_recs_(std::move(moves_recs)), words_(model.observables(0).size()) {}
 
   void check(const Reading& reading) const override {
     const auto is_sound = [&](const EdgeChange& change) { return change.bits.size() == words_; };
@@ -27,6 +28,8 @@ class CircuitInterpreter final : public Interpreter {
                                 : !std::ranges::all_of(reading.changes, is_sound))
       throw Error("a note is malformed");
   }
+
+  bool distrusts(const Extent& rounds) const override { return moves_recs_(rounds.shot_length); }
 
   void start_shot() override {
     for (Words* words : {&shot_.prediction, &shot_.final, &shot_.observables}) words->assign(words_, 0);
@@ -64,14 +67,16 @@ class CircuitInterpreter final : public Interpreter {
 
  private:
   const Model model_;
+  const std::function<bool(Round)> moves_recs_;
   const size_t words_;
   Shot shot_;
 };
 
 }  // namespace
 
-std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model) {
-  return std::make_unique<CircuitInterpreter>(model);
+std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model,
+                                                      std::function<bool(Round)> moves_recs) {
+  return std::make_unique<CircuitInterpreter>(model, std::move(moves_recs));
 }
 
 }  // namespace seamgrid::device

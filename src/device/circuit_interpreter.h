@@ -5,6 +5,8 @@
 namespace seamgrid::device {
 
 /// For the shots of one circuit, whose model says which observables each edge flips.
-std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model);
+/// See `lengths_that_move_recs`.
+std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model,
+                                                      std::function<bool(Round)> moves_recs);
 
 }  // namespace seamgrid::device

@@ -232,7 +232,7 @@ std::optional<Update> Core::next_update() {
   unread_.first = extent.end();
   unread_.rounds -= extent.rounds;
 
-  update.failed = saved_.failed |= unread_failed_;
+  update.failed = saved_.failed |= unread_failed_ || interpreter_->distrusts(extent);
   outbox_->take_readings(extent.end().round, readings_);
   interpreter_->follow(readings_, update);
   read_until_ = extent.end();

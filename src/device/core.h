@@ -14,6 +14,8 @@ class Interpreter {
   virtual void check(const Reading& reading) const = 0;
   /// Called at first, and whenever a shot has ended.
   virtual void start_shot() = 0;
+  /// Whether an earlier release converted such rounds wrongly. Their shot can then give no answers.
+  virtual bool distrusts(const Extent& /*rounds*/) const { return false; }
   /// Completes the next update, which has its extent and edges, and knows whether it failed.
   virtual void follow(std::span<const Reading> readings, Update& update) = 0;
   /// Enough to go on from the last update.

@@ -22,17 +22,27 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
                                         const DeviceOptions& options, ShotLength wanted,
                                         std::optional<std::string_view> soft_dem, bool keeps_windows) {
   const circuit::Circuit circuit = circuit::parse_circuit(text, "the circuit");
-  const Round length = wanted.rounds;
-  if (wanted.is_bare)
-    device::check_counts_passes(options.cluster, options.stream, model, length,
-                                device::detectors_in_pass(circuit), /*is_circuit=*/true);
+  Round length = wanted.rounds;
+  const auto moves_recs = for_the_circuit([&] { return device::lengths_that_move_recs(circuit, model); });
+  // An earlier release took such lengths. Its streams can be read, sealed and closed.
+  std::string refusal;
+  try {
+    if (moves_recs(length)) for_the_circuit([&] { return device::ShotSteps(circuit, model, length); });
+  } catch (const Error& error) {
+    refusal = error.what();
+    device::refuse_unless_stored(options.cluster, options.stream, model, length, refusal);
+    length = model.source_length();
+  }
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
-    return std::make_unique<device::Core>(
-        decoded, options,
-        std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft)),
-        device::make_circuit_interpreter(model));
+    if (wanted.is_bare)
+      device::check_counts_passes(options.cluster, options.stream, model, wanted.rounds,
+                                  device::detectors_in_pass(circuit), /*is_circuit=*/true);
+    auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
+    converter->refuse_all(refusal);
+    return std::make_unique<device::Core>(decoded, options, std::move(converter),
+                                          device::make_circuit_interpreter(model, moves_recs));
   };
   if (!soft_dem)
     return open(model, for_the_circuit([&] { return device::ShotSteps(circuit, model, length); }), nullptr);

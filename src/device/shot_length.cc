@@ -4,10 +4,13 @@
 
 namespace seamgrid::device {
 
-void refuse_unless_stored(Client* cluster, const StreamName& name, Round length, const std::string& refusal) {
+void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
+                          const std::string& refusal) {
   const auto check = [&](const wire::Glance& glance) {
-    // An endless shot has some length once it has ended.
-    if (!glance.last || (length != kEndless && glance.last->shot_length != length))
+    // An endless shot has some length once it has ended. If that is the circuit's own, the stream opens with
+    // that.
+    if (!glance.last || (length == kEndless ? glance.last->shot_length == model.source_length()
+                                            : glance.last->shot_length != length))
       throw Error("{}", refusal);
   };
   if (cluster == nullptr || !cluster->check_stream(name, check)) throw Error("{}", refusal);
@@ -21,7 +24,7 @@ void check_counts_passes(Client* cluster, const StreamName& name, const Model& m
   const uint64_t in_period = model.first_detector(head + period, own) - model.first_detector(head, own);
   const double passes = static_cast<double>(in_period) / period / static_cast<double>(in_pass);
   if (passes == 1 || (passes < 1 && !is_circuit)) return;
-  refuse_unless_stored(cluster, name, length,
+  refuse_unless_stored(cluster, name, model, length,
                        fmt::format("each of this model's {} rounds holds {:g} passes of the loop, so "
                                    "`rounds_per_shot={}` could count either. Give a "
                                    "circuit of the length that you want, or the `rounds` of its `Model`, or "

@@ -23,7 +23,8 @@ namespace device {
 
 /// Throws that `Error`, unless the stream's last shot has this length. An earlier release may have taken it,
 /// and what it stored must open. `cluster` may be null.
-void refuse_unless_stored(Client* cluster, const StreamName& name, Round length, const std::string& refusal);
+void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
+                          const std::string& refusal);
 
 /// For a bare length, and a loop with so many detectors in a pass: it does that unless a pass is one of the
 /// model's rounds. Stim folds an error model's loop as it likes, so only a circuit's pass counts if it has

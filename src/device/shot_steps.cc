@@ -168,6 +168,17 @@ uint64_t detectors_in_pass(const Circuit& circuit) {
   return circuit.instructions.empty() || largest->body.empty() ? 0 : largest->counts.detectors;
 }
 
+std::function<bool(Round)> lengths_that_move_recs(const Circuit& circuit, const Model& model) {
+  const Round own = model.source_length();
+  check_match(circuit, model, own);
+  return [own, found = find_loop(circuit, model)](Round length) {
+    const Loop* const loop = std::get_if<Loop>(&found);
+    if (loop == nullptr) return length != own && std::get<Obstacle>(found) == kRecAcrossLoop;
+    return length != kEndless && loop->named_strides != 0 &&
+           length < own - (loop->spare_strides - loop->named_strides) * loop->stride_rounds;
+  };
+}
+
 UnrolledShot unroll_shot(const Circuit& circuit, const Model& model, Round shot_length) {
   const std::variant<Loop, Obstacle> found = find_loop(circuit, model);
   if (const Loop* const loop = std::get_if<Loop>(&found)) return unroll(circuit, model, *loop, shot_length);

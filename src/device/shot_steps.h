@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "device/step.h"
@@ -24,6 +25,10 @@ std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Roun
 
 /// In one pass of its largest loop, or 0 if it has none.
 uint64_t detectors_in_pass(const circuit::Circuit& circuit);
+
+/// Tells whether shots of a length would make a `rec` after the loop name another result. `ShotSteps` refuses
+/// those.
+std::function<bool(Round)> lengths_that_move_recs(const circuit::Circuit& circuit, const Model& model);
 
 /// A shot of a circuit, perhaps with another number of passes.
 struct UnrolledShot {
