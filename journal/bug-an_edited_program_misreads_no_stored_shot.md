@@ -10,4 +10,4 @@
 
 **Cost:** Nine bytes in each of a program's batches, and one in a device's.
 
-**Left open:** What c689fd7a stored has no fingerprint, and is taken on trust.
+What c689fd7a stored [has no such fingerprint](bug-an_edited_program_misreads_no_shot_of_the_fourth_release.md).

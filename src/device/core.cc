@@ -104,12 +104,27 @@ void Core::resume(const Past& past) {
   const Position end = last_batch ? last_batch->end() : Position{};
   std::deque<Reading> readings;
   Note last{.end = read_until_.round};
+  // Of what c689fd7a stored, only a batch that ends in mid-shot tells its program. Each other goes with the
+  // one before.
+  std::optional<bool> is_own;
+  bool has_own = false;
   for (const Blob& bytes : past.notes) {
     Note note = unpack_record<Note>(bytes.view());
     if (note.first > last.end) break;
+    if (note.fingerprint != 0) {
+      is_own = note.fingerprint == fingerprint;
+    } else if (const std::optional<bool> told = converter_->wrote(note)) {
+      if (!is_own && !*told && note.first > read_until_.round) others_[note.first] = read_until_.round;
+      is_own = told;
+    }
     if (note.end > read_until_.round) {
       if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
-      converter_->add_unnoted(note);
+      has_own |= is_own == true;
+      if (is_own == false) {
+        others_[note.end] = note.first;
+      } else {
+        converter_->add_unnoted(note);
+      }
     }
     for (Reading& reading : note.readings) {
       interpreter_->check(reading);
@@ -117,6 +132,8 @@ void Core::resume(const Past& past) {
     }
     last = std::move(note);
   }
+  // If both programs have unread rounds, refusing each would leave them unreadable.
+  if (!others_.empty() && !has_own) throw Error(kOthers);
   if (last.end != end.round) throw Error("its unread rounds from {} on aren't a device's", last.end);
   if (end.round_in_shot != 0) converter_->restore(last.converter, *last_batch);
   for (const Reading& reading : readings) converter_->recall(reading);
@@ -232,6 +249,8 @@ std::optional<Update> Core::next_update() {
   unread_.first = extent.end();
   unread_.rounds -= extent.rounds;
 
+  const auto others = others_.upper_bound(extent.first.round);
+  saved_.failed |= others != others_.end() && others->second < extent.end().round;
   update.failed = saved_.failed |= unread_failed_ || interpreter_->distrusts(extent);
   outbox_->take_readings(extent.end().round, readings_);
   interpreter_->follow(readings_, update);

@@ -122,6 +122,7 @@ class Core {
   bool unread_failed_ = false;
   std::vector<Reading> readings_;
   Position read_until_;
+  std::map<Round, Round> others_;  ///< The end and the start of each unread batch that another program wrote.
   bool is_confirmed_ = true;
   SavedState saved_;
 };

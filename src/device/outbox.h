@@ -27,6 +27,8 @@ class Converter {
   virtual void check_is_own(ByteView state, const Extent& last) const = 0;
   /// Likewise, and if it is malformed.
   virtual void restore(ByteView state, const Extent& last) = 0;
+  /// Whether a note that has no fingerprint is of this program, if its state tells.
+  virtual std::optional<bool> wrote(const Note& /*note*/) const { return std::nullopt; }
   /// Of the batch with this note. Throws `Error` if that is malformed.
   virtual Unnoted unnoted(const Note& /*note*/) const { return {}; }
   /// Adds that to the note, as a reading of its last round.

@@ -79,6 +79,11 @@ void ProgramConverter::set_noted_until(BlockId block, Round round) {
   for (const uint32_t observable : program_->frames.own_observables(block)) noted_until_[observable] = round;
 }
 
+std::optional<bool> ProgramConverter::wrote(const Note& note) const {
+  if (note.converter.empty()) return std::nullopt;
+  return std::get<0>(unpack<std::tuple<uint64_t>>(note.converter)) == program_->fingerprint;
+}
+
 Unnoted ProgramConverter::unnoted(const Note& note) const {
   Unnoted found;
   const auto add = [&](size_t block) {
