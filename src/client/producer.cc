@@ -232,6 +232,39 @@ void ProducerHandle::refuse_ahead() {
   });
 }
 
+std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>& batches) {
+  if (batches.empty()) return std::nullopt;
+  uint64_t cost = 0;
+  for (const RoundBatch& batch : batches) cost += ProducerCore::cost_of(batch);
+  const Round first = next().round;
+  wire::HasModel request{.wants_rounds = true,
+                         .room = wire::RoomWanted{batches.back().extent.end().round, cost}};
+  std::vector<NodeId> replicas;
+  thread_.run([&] {
+    request.stream = core_->id();
+    replicas = core_->replicas();
+  });
+  const size_t majority = replicas.size() / 2 + 1;
+  std::vector<roundlog::Refused> refusals;
+  for (const size_t enough : {majority, replicas.size()}) {
+    refusals.clear();
+    const auto responses =
+        ask_replicas(thread_, replicas, request, enough, client_->options().check_interrupt);
+    for (const Requests::Response& response : responses) {
+      if (response.answer.no_room) refusals.push_back(*response.answer.no_room);
+    }
+    if (refusals.empty() || responses.size() - refusals.size() >= majority) return std::nullopt;
+    if (refusals.size() >= majority) break;
+  }
+  if (refusals[0].is_hopeless) {
+    throw Error(
+        "{}: this call's {} bytes can't be saved all or nothing, since they pass the {}. Append less at "
+        "once, or wait when full",
+        title(), cost, refusals[0].bound);
+  }
+  return Refusal{first, refusals[0].bound, milliseconds(refusals[0].retry_after_ms)};
+}
+
 std::optional<Refusal> ProducerHandle::flush_unless_stuck() {
   std::optional<Refusal> refused;
   uint64_t settled = 0;

@@ -57,6 +57,9 @@ class ProducerHandle final : public StreamHandle {
   /// `wait_for_room` also waits while the nodes say that they would refuse, and the batches of a `take`
   /// travel as one if they fit. The nodes admit a batch whole, so they then seldom refuse what was taken.
   void refuse_ahead();
+  /// Asks the replicas to admit these batches, which are to be taken next, as if they were one.
+  /// Says why if no majority will just now, and throws `Error` if none ever would.
+  std::optional<Refusal> reserve_room(const std::deque<RoundBatch>& batches);
   /// Like `flush` with no timeout, but it gives the nodes' refusal once that has let no round through for
   /// kSaveTimeout. The rounds stay taken.
   std::optional<Refusal> flush_unless_stuck();

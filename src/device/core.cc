@@ -40,7 +40,9 @@ void check_glance(const wire::Glance& glance, const Converter& converter, uint64
       read_until.round_in_shot != 0)
     throw Error(kOthers);
   if (!glance.last || !glance.notes || glance.last->end().round <= read_until.round) return;
-  if (glance.notes->empty()) throw Error("its unread rounds aren't a device's");
+  if (glance.notes->empty())
+    throw Error("its unread rounds from {} on aren't a device's",
+                std::max(read_until.round, glance.last->first.round));
   const Note note = unpack_record<Note>(glance.notes->front().view());
   if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
   if (glance.last->end().round_in_shot != 0) converter.check_is_own(note.converter, *glance.last);
@@ -60,6 +62,7 @@ void for_resuming(const std::string& name, const std::function<void()>& step) {
 Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
            std::unique_ptr<Interpreter> interpreter)
     : name_(options.stream.name),
+      refuses_ahead_(options.refuses_ahead),
       check_interrupt_(options.check_interrupt),
       event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       line_(open_line(model, options, *converter, *interpreter)),
@@ -350,6 +353,10 @@ bool DeviceStream::flush(Duration timeout) {
 bool DeviceStream::flush_cursor(Duration timeout) { return core_->line_->flush_cursor(timeout); }
 
 std::optional<Refusal> DeviceStream::flush_unless_stuck() {
+  std::unique_lock lock = core_->lock_writer();
+  const std::deque<RoundBatch> batches = core_->outbox_->gather();
+  lock.unlock();
+  core_->line_->reserve_room(batches);
   core_->send();
   return core_->line_->flush_unless_stuck();
 }

@@ -51,7 +51,7 @@ class Core {
     if (is_closed_) throw Error("the device is closed, and takes no more measurements");
     if (at) check_position(*at);
     convert(static_cast<Own&>(*converter_), *outbox_);
-    outbox_->send_if_due();
+    if (!refuses_ahead_) outbox_->send_if_due();
     return std::nullopt;
   }
   template <class Own, class Use>
@@ -100,6 +100,7 @@ class Core {
   void confirm();
 
   const std::string name_;
+  const bool refuses_ahead_;  ///< Then `flush_unless_stuck` follows each append, and sends its rounds.
   const std::function<void()> check_interrupt_;
   ChangeSignal readable_;
   const Fd event_;

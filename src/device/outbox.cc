@@ -79,9 +79,13 @@ void Outbox::send_if_due() {
   }
 }
 
-void Outbox::send() {
+const std::deque<RoundBatch>& Outbox::gather() {
   if (open_.rounds != 0 || open_.sealed) cut();
-  if (!unsent_.empty()) line_.take(unsent_);
+  return unsent_;
+}
+
+void Outbox::send() {
+  if (!gather().empty()) line_.take(unsent_);
   unsent_.clear();
 }
 

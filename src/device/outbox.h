@@ -65,6 +65,8 @@ class Outbox {
 
   void cut_if_large();
   void send_if_due();
+  /// The batches that `send` would send.
+  const std::deque<RoundBatch>& gather();
   void send();
   /// Sends, and ends any shot under way.
   void seal();

@@ -182,8 +182,29 @@ void Admission::count(const Stream& stream, int64_t sign) {
     stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
 }
 
-std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const {
+bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes) const {
+  const Account& user = stream.user->second;
+  return stream.holding.unread_bytes + bytes <= limits_.stream.unread_bytes + kTrustedBytes &&
+         user.held.unread_bytes + bytes <= user.bounds.unread_bytes + kTrustedBytes &&
+         node_held_.unread_bytes + bytes <= node_bounds().unread_bytes;
+}
+
+std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes) const {
   const Stream& stream = streams_.at(id);
+  const uint64_t bound = std::min(limits_.stream.unread_bytes, stream.user->second.bounds.unread_bytes);
+  // Some is left for what reading can't free, such as the last batch.
+  const uint64_t most =
+      std::max<uint64_t>(kMaxBatchBytes, std::min(bound + kTrustedBytes / 2, limits_.node.unread_bytes / 2));
+  if (bytes > most) return BoundReached{fmt::format("unread_bytes of one call ({})", most), {}, true};
+  if (const std::optional<BoundReached> reached = judge(id, bytes))
+    return BoundReached{reached->bound, reached->retry_after};
+  if (bytes <= kMaxBatchBytes || has_room_for_call(stream, bytes)) return std::nullopt;
+  return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
+}
+
+std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool of_call) const {
+  const Stream& stream = streams_.at(id);
+  const bool is_granted = of_call && has_room_for_call(stream, bytes);
   const auto unread = [](const std::string& whose) {
     return BoundReached{"unread_bytes of the " + whose, kWaitForReading};
   };
@@ -197,7 +218,7 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
   // An unfinished window may take twice the bound, and as much in many batches as it could in one.
   if (stream.holding.needs_more_rounds
           ? counted / 2 >= limits_.stream.unread_bytes && stream.holding.unread_bytes >= kMaxBatchBytes
-          : counted >= limits_.stream.unread_bytes) {
+          : counted >= limits_.stream.unread_bytes && !is_granted) {
     BoundReached reached = unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
     reached.is_hopeless = stream.holding.needs_more_rounds;
     return reached;
@@ -209,7 +230,8 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
                           (user.held.unread_bytes / 2 < user.bounds.unread_bytes &&
                            node_held_.unread_bytes / 2 < node_bounds().unread_bytes);
   if (stream.holding.within_reserve && has_leeway) return std::nullopt;
-  if (const auto whose = shared_bound(stream, &Bounds::unread_bytes)) {
+  if (const auto whose = shared_bound(stream, &Bounds::unread_bytes);
+      whose && (!is_granted || stream.holding.needs_more_rounds)) {
     BoundReached reached = unread(*whose);
     reached.is_hopeless =
         stream.holding.needs_more_rounds &&

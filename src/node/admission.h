@@ -81,8 +81,12 @@ class Admission {
   /// The other models that are kept for it, by id, with their bytes or 0. They count as its own does.
   void set_named_models(StreamId id, const std::map<std::string, uint64_t>& bytes);
 
-  /// Nothing if the stream may append a batch of that size.
-  std::optional<BoundReached> judge(StreamId id, uint64_t bytes) const;
+  /// Nothing if the stream may append a batch of that size, which may be `of_call` that was judged as a
+  /// whole.
+  std::optional<BoundReached> judge(StreamId id, uint64_t bytes, bool of_call = false) const;
+  /// The same for several batches. They may pass the stream's and the user's bounds on unread bytes by
+  /// kTrustedBytes.
+  std::optional<BoundReached> judge_call(StreamId id, uint64_t bytes) const;
   /// Whether to take rounds which, says their sender, other replicas have admitted. What is taken while the
   /// stream would be refused counts against its user's `kTrustedBytes`, until it would be admitted again. No
   /// word takes a stream or its user further past their bounds on unread bytes than admission would.
@@ -135,6 +139,7 @@ class Admission {
   Bounds node_bounds() const {
     return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
   }
+  bool has_room_for_call(const Stream& stream, uint64_t bytes) const;
   static void forgive(Stream& stream);
   void count(const Stream& stream, int64_t sign);
   /// Whose bound on this measure stops the stream, with its value.

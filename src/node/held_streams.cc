@@ -47,6 +47,10 @@ Holding holding_of(const HeldStream& stream, Time now) {
 /// About 10 s. An open producer or consumer speaks to every replica once a second.
 constexpr uint32_t kVisitsToExpiry = 15;
 
+bool is_in_call(const HeldStream& stream) {
+  return stream.granted_bytes != 0 && stream.view.end.round < stream.granted_until;
+}
+
 }  // namespace
 
 HeldStreams::HeldStreams(const Loop& loop, ReadyModels& models, const Limits& limits, Handlers handlers)
@@ -157,7 +161,7 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   const auto found = streams_.find(id);
   if (found == streams_.end()) return std::nullopt;
   HeldStream& stream = *found->second;
-  std::optional<BoundReached> reached = admission_.judge(id, batch.defects.size());
+  std::optional<BoundReached> reached = admission_.judge(id, batch.defects.size(), is_in_call(stream));
   if (std::exchange(stream.room_is_promised, false) && reached &&
       admission_.take_on_trust(id, batch.defects.size()))
     reached.reset();
@@ -170,6 +174,7 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   if (!reached) {
     stream.last_admitted = batch.extent;
     stream.is_refused = false;
+    stream.granted_bytes -= std::min(stream.granted_bytes, batch.defects.size() + roundlog::kEntryOverhead);
     // The log tells of the change only after the whole message, which may hold many batches.
     stream.view.end = batch.extent.end();
     stream.view.held_bytes += batch.defects.size() + roundlog::kEntryOverhead;
@@ -182,9 +187,19 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
 std::optional<roundlog::Refused> HeldStreams::lack_of_room(StreamId id) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return std::nullopt;
-  std::optional<BoundReached> reached = admission_.judge(id, 0);
-  found->second->room_is_promised |= !reached;
+  std::optional<BoundReached> reached = admission_.judge(id, 0, is_in_call(*found->second));
+  found->second->room_is_promised |= !reached && !is_in_call(*found->second);
   return reached ? std::optional(refuse(*found->second, std::move(*reached))) : std::nullopt;
+}
+
+std::optional<roundlog::Refused> HeldStreams::grant_room(StreamId id, Round until, uint64_t bytes) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return std::nullopt;
+  HeldStream& stream = *found->second;
+  std::optional<BoundReached> reached = admission_.judge_call(id, bytes);
+  stream.granted_until = until;
+  stream.granted_bytes = reached ? 0 : bytes;
+  return reached ? std::optional(refuse(stream, std::move(*reached))) : std::nullopt;
 }
 
 roundlog::Refused HeldStreams::refuse(HeldStream& stream, BoundReached reached) {

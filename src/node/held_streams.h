@@ -47,6 +47,9 @@ struct HeldStream {
   std::optional<Extent> last_admitted;
   bool is_refused = false;        ///< Its writer was told so, and no batch has been admitted since.
   bool room_is_promised = false;  ///< For one batch, though a shared bound may have filled since.
+  // What is left of the last call that was granted room.
+  Round granted_until = 0;
+  uint64_t granted_bytes = 0;
   uint64_t refusals = 0;
   pool::CoresTaken ended_decoders;  ///< A stream may move between nodes every second.
   Duration lag{};                   ///< Of the latest correction that this node timed.
@@ -99,6 +102,8 @@ class HeldStreams {
   void on_decoding(HeldStream& stream, const Position& next, Time now);
   std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
   std::optional<roundlog::Refused> lack_of_room(StreamId id);
+  /// See `wire::RoomWanted`. Says why, if it grants none.
+  std::optional<roundlog::Refused> grant_room(StreamId id, Round until, uint64_t bytes);
   bool take_on_trust(StreamId id, uint64_t bytes);
   /// Why a new stream can't be opened here, if it can't. Its user's runs that are opening were `promised` so
   /// many bytes.

@@ -175,7 +175,10 @@ struct RequestHandler {
     if (request.wants_rounds) {
       if (!record(request.stream)) return;
       return reply({.rounds = acknowledged(request.stream),
-                    .glance = request.wants_glance ? glance_at(request.stream) : std::nullopt});
+                    .glance = request.wants_glance ? glance_at(request.stream) : std::nullopt,
+                    .no_room = request.room ? parts.streams.grant_room(request.stream, request.room->until,
+                                                                       request.room->bytes)
+                                            : std::nullopt});
     }
     if (request.notes) return give_notes(request.stream, *request.notes);
     with_model(request.stream, [reply = reply](const Blob&) { reply({}); });

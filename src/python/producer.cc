@@ -195,7 +195,12 @@ class ArrayProducer {
     std::optional<GilReleased> released;
     if (array.size() >= kLargeArray) released.emplace();
     EventCutter::Cut cut = make_cut(stream.last());
+    if (saves_each_call_ && !blocks_) {
+      if (!released) released.emplace();
+      refusal = stream.reserve_room(cut.batches);
+    }
     released.reset();
+    if (refusal) return refusal;
     take(std::move(cut));
     if (scratch_.capacity() > kLargeArray) scratch_ = Bytes();
     if (saves_each_call_) {
