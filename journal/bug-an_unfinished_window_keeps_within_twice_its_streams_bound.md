@@ -8,8 +8,8 @@
 
 **Fix:** It is refused at twice that bound, as hopeless, so its producer throws as the manual says. The earlier case needs 1.2 times.
 
-**What failed:** Exactly twice the bound. An older test needs a whole shot of 3.4 MiB to pass a bound of 1 MiB. One batch of 4 MiB passes any bound, so a window may
-always take that much. This matters only for bounds under 2 MiB.
+**A conflict:** An older test needed a whole shot of 3.4 MiB to pass a bound of 1 MiB, which the manual forbids. The first fix kept that test, by letting any window take 4 MiB, and so weakened the promise.
+Now the promise holds for every bound, and that test's shot passes one of 2 MiB. Under 1 MiB, `test_a_whole_shot_ends_at_twice_its_streams_bound` needs it to be refused. As with any bound, the batch that crosses it is taken whole.
 
 **Test:** `AdmissionTest.AnUnfinishedWindowEndsAtTwiceItsStreamsBound`.
 

@@ -130,15 +130,30 @@ def open_long_shot(client: sg.Cluster) -> tuple[sg.Producer, np.ndarray]:
     return producer, events
 
 
-def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_cluster) -> None:
-    cluster = make_cluster(1)
+def bound_streams(cluster: Cluster, mib: int) -> sg.Cluster:
     cluster.down()
     cluster.file.write_text(
-        re.sub(r"stream_unread_mib = .*", "stream_unread_mib = 1", cluster.file.read_text())
+        re.sub(r"stream_unread_mib = .*", f"stream_unread_mib = {mib}", cluster.file.read_text())
     )
-    assert "stream_unread_mib = 1\n" in cluster.file.read_text()
+    assert f"stream_unread_mib = {mib}\n" in cluster.file.read_text()
     cluster.up()
-    client = sg.Cluster(cluster.file)
+    return sg.Cluster(cluster.file)
+
+
+def test_a_whole_shot_ends_at_twice_its_streams_bound(make_cluster) -> None:
+    cluster = make_cluster(1)
+    producer, events = open_long_shot(bound_streams(cluster, 1))
+    with pytest.raises(sg.Error, match="twice the unread_bytes of the stream"):  # noqa: PT012
+        producer.append(events)
+        producer.flush(120)
+    assert cluster.status()["streams"][0]["unread_bytes"] < 2.2 * 2**20
+    producer.seal(120)
+    assert producer.position.shot == 1
+
+
+def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_cluster) -> None:
+    cluster = make_cluster(1)
+    client = bound_streams(cluster, 2)
     producer, events = open_long_shot(client)
     producer.append(events)
     producer.flush(120)

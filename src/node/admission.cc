@@ -215,10 +215,9 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
   const uint64_t excused =
       stream.holding.within_reserve && stream.holding.holds_read_rounds ? kMaxBatchBytes : 0;
   const uint64_t counted = stream.holding.unread_bytes - std::min(stream.holding.unread_bytes, excused);
-  // An unfinished window may take twice the bound, and as much in many batches as it could in one.
-  if (stream.holding.needs_more_rounds
-          ? counted / 2 >= limits_.stream.unread_bytes && stream.holding.unread_bytes >= kMaxBatchBytes
-          : counted >= limits_.stream.unread_bytes && !is_granted) {
+  // An unfinished window may take twice the bound.
+  if (stream.holding.needs_more_rounds ? counted / 2 >= limits_.stream.unread_bytes
+                                       : counted >= limits_.stream.unread_bytes && !is_granted) {
     BoundReached reached = unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
     reached.is_hopeless = stream.holding.needs_more_rounds;
     return reached;

@@ -37,7 +37,7 @@ TEST_F(AdmissionTest, NamesAStreamsOwnBounds) {
 }
 
 TEST_F(AdmissionTest, AnUnfinishedWindowEndsAtTwiceItsStreamsBound) {
-  for (const auto& [own, most] : {std::pair<uint64_t, uint64_t>{5 << 20, 10 << 20}, {1000, kMaxBatchBytes}}) {
+  for (const auto& [own, most] : {std::pair<uint64_t, uint64_t>{5 << 20, 10 << 20}, {1000, 2000}}) {
     Admission roomy{{.stream = {100, own}, .node = {1000, 1 << 30}}};
     roomy.add({.id = 1, .user = "ada"}, {400, 1 << 30});
     roomy.hold(1, {.unread_bytes = most - 1, .needs_more_rounds = true});
