@@ -10,7 +10,7 @@
 
 **Cost:** None known.
 
-## Left open: a call that fits no batch can't be repeated
+## A call that fits no batch
 
 c689fd7a promised that, and tested it with one call of 150,000 shots of 48 rounds, under a limit of 2 MiB, by a worker that was its own reader. [The earlier fix](bug-a_workers_refused_call_is_saved_once.md) weakened that promise and that test. It can't be restored beside these two:
 
@@ -25,6 +25,6 @@ c689fd7a broke 2: `position` said 0 while the stream held the first part, which 
 | Refuse it before taking anything | True, but there is never room, so the loop that repeats it never ends. |
 | Raise `BacklogFull`, and know the repeat by its hash | The old bug, for any other producer. |
 | Save that hash in the stream | A new call with equal bits, as quiet shots have, passes for the repeat and loses shots. A caller that doesn't repeat has still stored a part. |
-| Let the nodes admit a call of any size whole | Keeps both. But it needs entries that commit together, in a new protocol and format, and lets one call pass a user's limit by any amount. Not built. |
+| Let the nodes admit a call of any size whole | Keeps both. But it needs entries that commit together, in a new protocol and format, and lets one call pass a user's limit by any amount. |
 
-`tests/bugs/open/a_workers_large_call_can_be_repeated.py` shows it with the old test's call.
+The last was [built after all](bug-a_workers_large_call_can_be_repeated.md), within a limit.

@@ -56,17 +56,13 @@ def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
     assert returned == saved != "0"
 
 
-def test_a_call_that_is_larger_than_the_room_says_that_it_was_taken(run: Run) -> None:
+def test_a_call_that_can_never_have_room_takes_nothing(run: Run) -> None:
     said = run("""
         def work():
             producer = cluster.open_producer("own", circuit, when_full="raise")
-            consumer = cluster.open_consumer("own")
-            pytest.raises(TimeoutError, producer.append_shots, shots).match("were taken.*Don't repeat")
-            assert producer.position.shot == len(shots)
-            pytest.raises(sg.BacklogFull, producer.append_shots, shots)
-            while producer.acknowledged < producer.position.stream_round:
-                with suppress(TimeoutError):
-                    consumer.confirm(consumer.read_shots(0.1))
+            many = np.tile(np.packbits(shots, axis=1), (8, 1))
+            pytest.raises(sg.Error, producer.append_shots, many, bit_packed=True).match("Append less at once")
+            producer.append_shots(shots)
             os.kill(os.getpid(), signal.SIGTERM)
 
         print(in_a_worker(work), saved())
@@ -74,8 +70,11 @@ def test_a_call_that_is_larger_than_the_room_says_that_it_was_taken(run: Run) ->
     assert said == f"{-signal.SIGTERM} 600000\n"
 
 
+@pytest.mark.parametrize("size", [10_000, 200_000])
 @pytest.mark.parametrize("is_device", [False, True])
-def test_one_that_is_refused_makes_room_by_reading_and_repeats_its_call(run: Run, is_device: bool) -> None:
+def test_one_that_is_refused_makes_room_by_reading_and_repeats_its_call(
+    run: Run, is_device: bool, size: int
+) -> None:
     said = run(f"""
         def work():
             if {is_device}:
@@ -89,8 +88,8 @@ def test_one_that_is_refused_makes_room_by_reading_and_repeats_its_call(run: Run
             taken = refusals = 0
             while taken < len(shots):
                 try:
-                    append(shots[taken : taken + 10_000])
-                    taken += 10_000
+                    append(shots[taken : taken + {size}])
+                    taken += {size}
                 except sg.BacklogFull:
                     refusals += 1
                     with suppress(TimeoutError):
@@ -149,3 +148,31 @@ def test_a_call_that_fits_a_batch_is_saved_whole_or_moves_nothing(run: Run, kind
         print(in_a_worker(work))
     """)
     assert said == "0\n"
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_worker_repeats_a_call_that_is_larger_than_its_limit(
+    make_cluster: Callable[..., Cluster], nodes: int
+) -> None:
+    script = """
+        circuit = sg.Model.from_detector_error_model("\\n".join(f"error(0.1) D{i}" for i in range(48)))
+        shots = shots[:150_000]
+
+        def work():
+            producer = cluster.open_producer("own", circuit, when_full="raise")
+            consumer = cluster.open_consumer("own")
+            producer.append_shots(shots)
+            pytest.raises(sg.BacklogFull, producer.append_shots, shots)
+            assert producer.position.shot == producer.acknowledged / circuit.rounds == 150_000
+            while producer.position.shot == 150_000:
+                with suppress(TimeoutError):
+                    consumer.confirm(consumer.read_shots(0.1))
+                with suppress(sg.BacklogFull):
+                    producer.append_shots(shots)
+            os.kill(os.getpid(), signal.SIGTERM)
+
+        print(in_a_worker(work), saved())
+    """
+    cluster = make_cluster(nodes, "--units", 1)
+    cluster.run("user", "limit", "default", "--unread_mib", 2)
+    assert run_script(START + textwrap.dedent(script), cluster.file).stdout == f"{-signal.SIGTERM} 300000\n"
