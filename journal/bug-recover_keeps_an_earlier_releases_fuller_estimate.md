@@ -1,9 +1,14 @@
-# `recover` drops 0.3.0's fuller estimate
+# `recover` dropped the fuller estimate if 0.3.0 had ended it
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to jobs.
+**Found by:** a model that wrote none of the code, testing the fix of [the same bug](bug-recover_keeps_the_fuller_estimate.md) across an upgrade.
 
-It kept 28 runs of splitting, and dropped 4,361.
+**How it showed:** c689fd7a ended a run with 4,361 runs of splitting. After an upgrade, a restore and a second end, `recover` kept 28.
 
-**Cause, as read.** The record of a run that 0.3.0 ended counts no runs of splitting. A fix must read the result itself.
+**Cause:** Results are ranked by a count in the run's record. c689fd7a left runs of splitting out of it, and the first fix mended only new records.
 
-**Test.** `tests/bugs/open/recover_keeps_an_earlier_releases_fuller_estimate.py`.
+**Fix:** A record now says whether its count has them. If not, each node reads the result itself, and gives that total to `recover` and to its own list of jobs.
+Reading it only in `recover` wouldn't do: a returning node ranks the two ends by itself, and removes the loser's files.
+
+**Test:** The script, and `JobMemory.GoesByAResultThatHasMoreThanItsRecordSays`.
+
+**Cost:** At each start, a node reads once every result that 0.3.0 ended, and its first status waits for that.

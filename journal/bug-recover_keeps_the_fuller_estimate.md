@@ -6,6 +6,6 @@
 
 **Cause:** It goes by the shots in the run's record, which left out runs of splitting.
 
-**Fix:** They are added. Records that c689fd7a wrote still lack them, so such a result loses to any of this release that has a run.
+**Fix:** They are added. Records that c689fd7a wrote still lack them, which took [a second fix](bug-recover_keeps_an_earlier_releases_fuller_estimate.md).
 
 **Test:** `ShownCounts.AreInTheResultOfARunThatIsCancelledAsItsLeadDies` reads them from the record. **Cost:** None.

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/hash.h"
+#include "base/pack.h"
+
 namespace seamgrid {
 
 uint64_t RunRoom::of_user(const std::string& user, double share) const {
@@ -69,9 +72,12 @@ std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
   return job;
 }
 
+RunTag key_of_result(const JobRun& run) { return checksum(pack(run.result), run.tag); }
+
 void note_counts(JobRecords& jobs, const CountsByRun& counted) {
   for (auto& [id, job] : jobs) {
     for (JobRun& run : job.runs) {
+      if (run.has_ended() && counted.contains(key_of_result(run))) run.shots = counted.at(key_of_result(run));
       if (run.state != RunState::kRunning || !counted.contains(run.tag)) continue;
       const JobRun* const earlier = job.last_result_before(run);
       run.shots = counted.at(run.tag) + (earlier != nullptr ? earlier->shots.value_or(0) : 0);

@@ -70,12 +70,12 @@ struct JobRun {
   /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
   RunRoom room;  ///< The submitter's word, until its streams are created.
-  /// In `result`, with its runs of splitting. An earlier release doesn't say. Before the end, see
-  /// `note_counts`.
+  /// In `result`. Release 0.2.0 doesn't say. Before the end, see `note_counts`.
   std::optional<uint64_t> shots;
-  bool keeps_devices = false;  ///< So that its failed shots can be drawn again.
+  bool keeps_devices = false;     ///< So that its failed shots can be drawn again.
+  bool counts_splitting = false;  ///< `shots` surely includes the runs of splitting, which 0.3.0 left out.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure, room, shots, keeps_devices)
+            ended_ms, failure, room, shots, keeps_devices, counts_splitting)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }
@@ -116,10 +116,13 @@ std::optional<JobRecord> merged(JobRecord job, const JobRecord& other);
 
 using JobRecords = std::map<std::string, JobRecord>;  ///< By id.
 
-/// The shots and runs of splitting that a node has saved of each run.
+/// The shots and runs of splitting that a node has saved of each run, and under `key_of_result`, of an ended
+/// one.
 using CountsByRun = std::map<RunTag, uint64_t>;
+/// Two histories may end one run with different results.
+RunTag key_of_result(const JobRun& run);
 /// A running run counts with no change to its record. This gives each the `shots` that it would end with now,
-/// for `merged` to go by.
+/// for `merged` to go by. An ended one gets all that its result has, unless it `counts_splitting`.
 void note_counts(JobRecords& jobs, const CountsByRun& counted);
 
 /// Null if no job has the run.

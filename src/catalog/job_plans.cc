@@ -211,6 +211,7 @@ struct JobPlanner {
               advance.ran_ms ? run.started_ms + *advance.ran_ms : change.time_ms);
       run.result = advance.result;
       run.shots = advance.shots;
+      run.counts_splitting = catalog.version >= ClusterVersion::k5;
       if (advance.to == RunState::kFailed)
         run.failure = fmt::format("{:.{}}", advance.failure, kLongestFailure);
     }

@@ -223,6 +223,12 @@ std::string stored_tallies(const Tallies& tallies) {
   return json.dump();
 }
 
+uint64_t shots_and_split_runs(const Tallies& tallies) {
+  uint64_t sum = 0;
+  for (const auto& [id, point] : tallies.points) sum += point.tally.shots + point.split.finished;
+  return sum;
+}
+
 PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFile& read) try
     : job_id(job.id),
       owner(job.owner),

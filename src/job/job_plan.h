@@ -100,6 +100,8 @@ struct JobResult {
 
 /// For `JobResult::tallies`.
 std::string stored_tallies(const Tallies& tallies);
+/// For `JobRun::shots`.
+uint64_t shots_and_split_runs(const Tallies& tallies);
 
 /// Gives the whole of a file of a run. It may throw `Unavailable`.
 using ReadJobFile = std::function<Blob(RunTag, const JobFile&)>;

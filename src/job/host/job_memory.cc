@@ -57,15 +57,18 @@ std::vector<JobRecord> JobMemory::offer(const JobRecords& jobs, const HoldsPiece
   return offered;
 }
 
-CountsByRun JobMemory::counted(const JobsProgress& progress) const {
-  CountsByRun counts;
+CountsByRun JobMemory::counted(const JobsProgress& progress, const CountsByRun& totals) const {
+  CountsByRun counts = totals;
   for (const auto& [run, saved] : progress) {
     const JobRecord* const job = job_with_run(seen.jobs, run);
     const JobRun* const earlier = job != nullptr ? job->last_result_before(*job->run(run)) : nullptr;
     uint64_t split_runs = 0;  // Unlike shots, they include the earlier runs'.
     for (const PointProgress& point : saved.points) split_runs += point.split_runs;
-    counts[run] = saved.total().shots + split_runs -
-                  std::min(split_runs, earlier != nullptr ? earlier->shots.value_or(0) : 0);
+    uint64_t before = 0;
+    if (earlier != nullptr)
+      before = totals.contains(key_of_result(*earlier)) ? totals.at(key_of_result(*earlier))
+                                                        : earlier->shots.value_or(0);
+    counts[run] = saved.total().shots + split_runs - std::min(split_runs, before);
   }
   return counts;
 }

@@ -15,8 +15,8 @@ struct JobMemory {
   /// Takes in a catalog, of which it needs what `seen` has. Returns the runs that have been deleted.
   /// Invariant: those are only of jobs whose last state here the catalog's own history has had.
   std::vector<RunTag> follow(Catalog catalog, const CountsByRun& counted = {});
-  /// What each run has surely added to its job's earlier results.
-  CountsByRun counted(const JobsProgress& progress) const;
+  /// What each run has surely added to its job's earlier results, and the `totals` of ended ones.
+  CountsByRun counted(const JobsProgress& progress, const CountsByRun& totals = {}) const;
   bool is_unlisted(RunTag run) const;
   using HoldsPiece = std::function<bool(RunTag, const std::string& id)>;
   /// `unlisted`, for `recover`. An end whose result this node never got mustn't displace the one in `jobs`.

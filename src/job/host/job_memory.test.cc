@@ -159,6 +159,18 @@ TEST(JobMemory, CountsAnEarlierRunsSplittingOnce) {
   EXPECT_EQ(catalog.jobs.at("job").runs[1].shots, 7520);
 }
 
+TEST(JobMemory, GoesByAResultThatHasMoreThanItsRecordSays) {
+  Catalog catalog = with_run(at(2000, true), RunState::kDone, 0);
+  catalog.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kRunning});
+  catalog.jobs.at("job").runs[0].shots = 0;
+  JobMemory memory;
+  memory.follow(catalog);
+  note_counts(catalog.jobs, memory.counted({{6, JobProgress{.points = {{.split_runs = 7500}}}}},
+                                           {{key_of_result(catalog.jobs.at("job").runs[0]), 7000}}));
+  EXPECT_EQ(catalog.jobs.at("job").runs[0].shots, 7000);
+  EXPECT_EQ(catalog.jobs.at("job").runs[1].shots, 7500);
+}
+
 TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {
   Catalog own = at(2000, true);
   own.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kDone});

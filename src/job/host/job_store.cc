@@ -22,9 +22,15 @@ constexpr uint64_t kDiskShares = 4;
 constexpr const char* kProgress = "progress";
 constexpr const char* kMemory = "memory";
 
-JobMemory read_memory(const JobFiles& files) try {
+JobMemory read_memory(const JobFiles& files, ResultTotals& totals) try {
   const Path path = files.directory() / kMemory;
-  return fs::exists(path) ? read_record<JobMemory>(text_of(read_file(path))) : JobMemory{};
+  JobMemory memory = fs::exists(path) ? read_record<JobMemory>(text_of(read_file(path))) : JobMemory{};
+  for (JobRecord& job : memory.unlisted) {
+    JobRecords alone{{job.id, job}};
+    note_counts(alone, totals.of(alone));
+    job = alone.begin()->second;
+  }
+  return memory;
 } catch (const Error& error) {
   spdlog::warn("ignoring the node's own list of jobs: {}", error.what());
   return {};
@@ -54,7 +60,7 @@ JobStore::JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir
       peers_(peers),
       follows_catalog_(std::move(follows_catalog)),
       pieces_(self, device_keepers(cluster), files_, peers, std::move(down)),
-      memory_(read_memory(files_)),
+      memory_(read_memory(files_, totals_)),
       progress_(read_progress(files_)),
       loop_(threads.repeat([this] { return step(); })),
       saver_(threads.repeat([this] { return save_progress(); })) {}
@@ -139,9 +145,10 @@ JobsProgress JobStore::progress() const {
   return progress_;
 }
 
-CountsByRun JobStore::counted() const {
+CountsByRun JobStore::counted() {
+  const CountsByRun totals = totals_.of(memory_.seen.jobs);
   const std::lock_guard lock(mutex_);
-  return memory_.counted(progress_);
+  return memory_.counted(progress_, totals);
 }
 
 void JobStore::follow_catalog() {

@@ -3,6 +3,7 @@
 #include "catalog/copy.h"
 #include "job/host/job_memory.h"
 #include "job/host/job_pieces.h"
+#include "job/host/result_totals.h"
 #include "job/progress_news.h"
 #include "runtime/threads.h"
 
@@ -42,7 +43,7 @@ class JobStore {
   Blob bytes_for(const PutJobPiece& put) const;
   Duration step();
   /// These two need `memory_mutex_`.
-  CountsByRun counted() const;
+  CountsByRun counted();
   void follow_catalog();
   void clean(const JobMemory& memory);
   Duration save_progress();
@@ -54,7 +55,8 @@ class JobStore {
   const std::function<bool()> follows_catalog_;
   JobPieces pieces_;
 
-  std::mutex memory_mutex_;  ///< Guards the four below, and is taken before `mutex_`.
+  std::mutex memory_mutex_;  ///< Guards the five below, and is taken before `mutex_`.
+  ResultTotals totals_{files_};
   JobMemory memory_;
   uint64_t revision_ = 0;
   bool has_news_ = true;  ///< For the thread.

@@ -41,9 +41,7 @@ AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nod
   }
   end.result =
       machine.save_result(nodes, run.tag, bytes_of(write_record(results.stored(), ClusterVersion::k2)));
-  end.shots = 0;
-  for (const auto& [id, point] : results.tallies.points)
-    *end.shots += point.tally.shots + point.split.finished;
+  end.shots = shots_and_split_runs(results.tallies);
   return end;
 }
 
