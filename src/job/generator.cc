@@ -101,7 +101,8 @@ GeneratorReport JobGenerator::report(const Visit& visit) const {
                       .unread_room = host_.unread_room,
                       .cpu_seconds = machine_.cpu_seconds(),
                       .is_slow = taker_.is_slow(),
-                      .is_witness = is_witness_};
+                      .is_witness = is_witness_,
+                      .split_method = kSplitMethod};
   for (const auto& [tag, run] : runs_) {
     RunReport& own = all.runs[tag] = report(tag, run);
     if (own.is_ready && visit.runs.contains(tag) && visit.runs.at(tag).wants_needs)

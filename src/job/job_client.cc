@@ -135,8 +135,10 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
   }
   for (size_t i = 0; outlook != nullptr && i < planned.points.size(); ++i) {
     const std::vector<PointProgress>& points = counts.progress.points;
-    outlook->seconds_left[planned.points[i].strong_id] =
-        i < points.size() ? points[i].seconds_left : INFINITY;
+    const double left = i < points.size() ? points[i].seconds_left : INFINITY;
+    outlook->seconds_left[planned.points[i].strong_id] = left;
+    if (const auto& successor = planned.points[i].successor)
+      outlook->seconds_left[successor->strong_id] = left;
   }
   return dated(results_of(planned, counts, seconds_run(run), run.has_ended()));
 }

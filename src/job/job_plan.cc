@@ -38,6 +38,16 @@ PreparedEntry prepared(const JobPlan::Entry& stored) {
                      .replaces = stored.replaces}};
 }
 
+/// The plan lacks what would give a built-in circuit the id that a new submission has.
+SweepPoint under_todays_splitting(SweepPoint point) {
+  nlohmann::json experiment = point.experiment.empty() ? nlohmann::json{{"follows", point.strong_id}}
+                                                       : nlohmann::json::parse(point.experiment);
+  experiment["split_method"] = kSplitMethod;
+  point.replaces = std::exchange(point.strong_id, strong_id_of(experiment.dump(), point.metadata));
+  if (!point.experiment.empty()) point.experiment = experiment.dump();
+  return point;
+}
+
 /// `read_workload` is stricter. This keeps the clocks' arithmetic finite.
 bool has_sound_clock(const StreamEntry& entry) {
   const auto within = [](double value, double least, double most) { return value >= least && value <= most; };
@@ -269,9 +279,15 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
   for (Point& point : points) point.earlier = earlier.points.at(point.strong_id).tally;
   for (const JobPlan::Entry& stored : plan.entries) {
     if (stored.entry.estimator != Estimator::kSplitting) continue;
-    std::optional<SplitPrefix>& split = points[index_of.at(stored.strong_id)].split;
-    if (!split) split.emplace(earlier.points.at(stored.strong_id).split, 1);
-    split->go_on_until(stored.entry.max_relative_error);
+    Point& point = points[index_of.at(stored.strong_id)];
+    if (plan.split_method != kSplitMethod) {
+      point.successor = under_todays_splitting(prepared(stored).point);
+      point.outdated = earlier.points.at(stored.strong_id).split;
+    }
+    const auto begun = earlier.points.find(point.successor ? point.successor->strong_id : point.strong_id);
+    if (!point.split)
+      point.split.emplace(begun != earlier.points.end() ? begun->second.split : SplitTally(), 1);
+    point.split->go_on_until(stored.entry.max_relative_error);
   }
   Tallies with_streams = earlier;
   streams = plan_streams(logged, {identity}, plan.seconds, with_streams,

@@ -63,8 +63,9 @@ struct JobPlan {
   /// By entry, so that streams can be placed before any node has their models. Whoever loads a device checks
   /// them. Earlier releases give none.
   std::vector<StreamSizes> sizes;
-  FailureSaving failures;  ///< Of its unlogged points.
-  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures)
+  FailureSaving failures;     ///< Of its unlogged points.
+  uint32_t split_method = 1;  ///< That its points' ids stand for. See `kSplitMethod`.
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures, split_method)
 
   /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
   /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark
@@ -121,6 +122,10 @@ struct PlannedRun {
     std::string user;
     std::optional<SplitPrefix> split;  ///< If it is split: its earlier runs, and when it is done.
     size_t kept_failed_shots = 0;
+    /// Set if `strong_id` stands for an earlier method of splitting. `split` is then this point's, so that
+    /// no estimate has runs of both.
+    std::optional<SweepPoint> successor;
+    SplitTally outdated;  ///< Then, what earlier runs have left under `strong_id`.
   };
   struct StreamPlace {
     uint32_t point = 0;

@@ -156,18 +156,31 @@ std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProg
 SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds,
                             Tallies& tallies) {
   SplitProgress sum{.seconds = seconds};
+  std::vector<SweepPoint> successors;
   for (size_t i = 0; i < run.points.size(); ++i) {
     if (!run.points[i].split) continue;
     const RangeCount count = unlogged_count(progress, i);
-    SplitTally& split = tallies.points.at(run.points[i].strong_id).split;
-    const SplitTally earlier = std::exchange(split, count.split.value_or(split));
-    sum.tallies.push_back(split);
-    sum.runs += split.finished - earlier.finished;
-    sum.decoded += split.decoded - earlier.decoded;
-    sum.cpu_seconds += split.seconds - earlier.seconds;
+    SplitTally& newest = sum.tallies.emplace_back();
+    const auto take = [&](const std::string& strong_id, const std::optional<SplitTally>& counted) {
+      SplitTally& split = tallies.points.at(strong_id).split;
+      const SplitTally earlier = std::exchange(split, counted.value_or(split));
+      newest = split;
+      sum.runs += split.finished - earlier.finished;
+      sum.decoded += split.decoded - earlier.decoded;
+      sum.cpu_seconds += split.seconds - earlier.seconds;
+    };
+    take(run.points[i].strong_id, count.split);
+    if (const auto& successor = run.points[i].successor;
+        successor && (count.of_successor || tallies.points.contains(successor->strong_id))) {
+      if (newest.finished == 0) tallies.points.erase(run.points[i].strong_id);
+      tallies.points.try_emplace(successor->strong_id, *successor);
+      take(successor->strong_id, count.of_successor);
+      successors.push_back(*successor);
+    }
     if (!count.failure.empty())
       sum.failures.push_back(fmt::format("the point {:.16}: {}", run.points[i].strong_id, count.failure));
   }
+  if (!successors.empty()) tallies.add_points(successors);
   return sum;
 }
 

@@ -50,10 +50,11 @@ struct RangeEffort {
 struct RangeCount {
   Tally tally;
   RangeEffort effort;
-  std::string failure;                 ///< Why the point can't go on, or "".
-  std::optional<SplitTally> split;     ///< Of a point that is split, with its earlier runs.
-  std::vector<uint64_t> failed_shots;  ///< Those of its first errors, as many as are wanted.
-  SG_FIELDS(tally, effort, failure, split, failed_shots)
+  std::string failure;                     ///< Why the point can't go on, or "".
+  std::optional<SplitTally> split;         ///< Of a point that is split, with its earlier runs.
+  std::vector<uint64_t> failed_shots;      ///< Those of its first errors, as many as are wanted.
+  std::optional<SplitTally> of_successor;  ///< See `PlannedRun::Point`. Earlier releases add only to `split`.
+  SG_FIELDS(tally, effort, failure, split, failed_shots, of_successor)
 };
 
 struct RangeResult {

@@ -29,9 +29,10 @@ struct SplitWorkers::Point {
 
 void SplitWorkers::add(const LeasedWork& work) {
   const RangeLease& lease = work.lease;
+  if (!lease.split_cores) return;  // A lead of 0.3.0 would add the run to those of its own method.
   const std::lock_guard lock(mutex_);
   User& user = users_[work.run->points.at(lease.point).user];
-  user.cores = lease.split_cores.value_or(most_threads_);
+  user.cores = *lease.split_cores;
   try {
     for (; user.threads < most_threads_ && static_cast<double>(user.threads) < std::max(user.cores, 1.0);
          ++user.threads)

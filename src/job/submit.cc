@@ -108,8 +108,10 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   if (!extended.empty()) continue_known_points(JobClient(cluster).points_of(extended), entries);
   const EntriesByPath paths = choose_paths(entries, /*has_cluster=*/false);
   JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
-  JobPlan plan{
-      .seed = workload.seed.value_or(fresh_seed()), .seconds = workload.seconds, .workload = workload.text};
+  JobPlan plan{.seed = workload.seed.value_or(fresh_seed()),
+               .seconds = workload.seconds,
+               .workload = workload.text,
+               .split_method = kSplitMethod};
   plan.record =
       run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -26,7 +26,9 @@ Blob stored_plan(const JobOptions& options) {
                                 .shot_work = JobPolicy::kWorkPerSecond / 100,
                                 .metadata = R"({"rounds": null})",
                                 .decoder = "simulated"};
-  JobPlan plan{.seconds = options.seconds, .record = R"({"name": "simulated", "scale": 1})"};
+  JobPlan plan{.seconds = options.seconds,
+               .record = R"({"name": "simulated", "scale": 1})",
+               .split_method = kSplitMethod};
   const uint32_t counted_points = options.clocked_points + options.unlogged_points;
   for (uint32_t i = 0; i < counted_points + options.split_points; i++) {
     JobPlan::Entry& entry = plan.entries.emplace_back(i < options.clocked_points ? clocked : unlogged);

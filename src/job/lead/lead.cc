@@ -100,6 +100,7 @@ std::vector<RangeLease> Lead::deal(NodeId node) {
   const GeneratorReport* const report = roster_.report_of(node);
   if (report == nullptr) return {};
   RangeDealer::Taker taker{node, std::max(report->load.cores, 1U)};
+  taker.can_split = report->split_method == kSplitMethod;
   for (const auto& [id, job] : catalog_->jobs) {
     const RunTag tag = job.current().tag;
     if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !is_count_due(tag) &&

@@ -134,10 +134,11 @@ void LedRun::count() {
     if (point.split) {
       const RangeCount count = dealer_.splits().count(planned_->tag, i);
       const double by_clock = std::max(0.0, planned_->plan.seconds.value_or(INFINITY) - led_seconds());
-      ranges_cpu_seconds_ += count.split->seconds;
+      const SplitTally of_successor = count.of_successor.value_or(SplitTally());
+      ranges_cpu_seconds_ += count.split->seconds + of_successor.seconds;
       points[i] = {.seconds_left = std::min(by_clock, dealer_.splits().seconds_left(planned_->tag, i)),
                    .unlogged = Blob(pack(count)),
-                   .split_runs = count.split->finished};
+                   .split_runs = count.split->finished + of_successor.finished};
     } else if (point.shots) {
       const RangeCount count = unlogged_.at(i)->count();
       ranges_cpu_seconds_ += count.effort.cpu_seconds;

@@ -44,11 +44,12 @@ struct GeneratorReport {
   std::map<RunTag, RunReport> runs;
   /// Invariant: it counts all streams that were opened before any run that `is_ready` left the queue.
   NodeLoad load;
-  uint64_t unread_room = 0;  ///< See `HostNews`.
-  double cpu_seconds = 0;    ///< Without its ranges'.
-  bool is_slow = false;      ///< See `NodeReport`.
-  bool is_witness = false;   ///< See `GeneratorSetup`.
-  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness)
+  uint64_t unread_room = 0;   ///< See `HostNews`.
+  double cpu_seconds = 0;     ///< Without its ranges'.
+  bool is_slow = false;       ///< See `NodeReport`.
+  bool is_witness = false;    ///< See `GeneratorSetup`.
+  uint32_t split_method = 1;  ///< See `kSplitMethod`.
+  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness, split_method)
 };
 
 /// From a lead, which has one under way to each generator at most. It is answered with `VisitReply`.

@@ -55,7 +55,8 @@ std::optional<uint64_t> SplitDealer::Point::next_for(NodeId node) const {
 void SplitDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& points) {
   for (uint32_t i = 0; i < points.size(); ++i) {
     if (const PlannedRun::Point& point = points[i]; point.split)
-      points_.try_emplace({run, i}, Point{*point.split, point.user});
+      points_.try_emplace({run, i}, Point{*point.split, point.user,
+                                          point.successor ? std::optional(point.outdated) : std::nullopt});
   }
 }
 
@@ -71,6 +72,8 @@ bool SplitDealer::is_done(RunTag run) const {
 
 RangeCount SplitDealer::count(RunTag run, uint32_t index) const {
   const Point& point = points_.at({run, index});
+  if (point.outdated)
+    return {.failure = point.failure, .split = point.outdated, .of_successor = point.prefix.tally()};
   return {.failure = point.failure, .split = point.prefix.tally()};
 }
 
@@ -87,7 +90,9 @@ double SplitDealer::seconds_left(RunTag run, uint32_t index) const {
 void SplitDealer::adopt(RunTag run, uint32_t index, const RangeCount& saved) {
   Point& point = points_.at({run, index});
   if (point.failure.empty()) point.failure = saved.failure;
-  if (saved.split) point.prefix.adopt(*saved.split);
+  if (const auto& tally = point.outdated ? saved.of_successor : saved.split) point.prefix.adopt(*tally);
+  if (point.outdated && saved.split && saved.split->finished > point.outdated->finished)
+    point.outdated = saved.split;
 }
 
 double SplitDealer::add_holding(const LeaseTaker& taker, const std::string& user, Time now) {
@@ -117,7 +122,7 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
              (holding.node == taker.node && !taker.runs.contains(key.first));
     });
     Account& account = accounts[point.user];
-    account.may_split = true;
+    account.may_split = taker.can_split;
     for (const auto& [number, holding] : point.held)
       account.held += holding.node == taker.node ? point.load() : 0;
   }
@@ -170,7 +175,7 @@ void SplitDealer::on_result(const RangeResult& result) {
   if (found == points_.end()) return;
   Point& point = found->second;
   if (point.failure.empty()) point.failure = result.count.failure;
-  if (!result.split) return;
+  if (!result.split || (point.outdated && result.split->method != kSplitMethod)) return;
   point.prefix.add({lease.first, lease.split_size}, *result.split);
   point.dealt = std::max(point.dealt, lease.first + 1);  // It may be an earlier lead's.
 }

@@ -40,6 +40,7 @@ class SplitDealer {
   struct Point {
     SplitPrefix prefix;
     std::string user;
+    std::optional<SplitTally> outdated;  ///< Set if `prefix` is a successor's. See `PlannedRun::Point`.
     std::string failure;
     /// By the run's number. Invariant after a deal: the prefix still orders each.
     std::multimap<uint64_t, Holding> held;

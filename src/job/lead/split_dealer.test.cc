@@ -71,5 +71,23 @@ TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
   }
 }
 
+TEST(SplitDealer, KeepsTheRunsOfAnEarlierMethodApart) {
+  SplitDealer dealer;
+  dealer.add_run(kRun, {{.user = "ada", .split = SplitPrefix({}, 0), .successor = SweepPoint()}});
+  dealer.adopt(kRun, 0, {.split = SplitTally{.finished = 500}});
+  LeaseTaker earlier{.node = 0, .runs = {kRun}, .can_split = false};
+  EXPECT_TRUE(dealer.deal(earlier, {}, Time()).empty());
+  LeaseTaker taker{.node = 1, .runs = {kRun}};
+  RangeResult result = result_of(dealer.deal(taker, {}, Time()).at(0));
+  for (const uint32_t method : {1U, kSplitMethod}) {
+    result.split->method = method;
+    dealer.on_result(result);
+  }
+  const RangeCount count = dealer.count(kRun, 0);
+  EXPECT_EQ(count.split.value().finished, 500);
+  EXPECT_EQ(count.of_successor.value().finished, 1);
+  EXPECT_EQ(count.of_successor.value().method, kSplitMethod);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -14,6 +14,7 @@ struct LeaseTaker {
   uint32_t cores = 1;
   std::set<RunTag> runs;                     ///< That it may be given.
   std::map<std::string, double> most_cores;  ///< That the points of the users who have a limit may take.
+  bool can_split = true;                     ///< By this release's method.
 };
 
 }  // namespace seamgrid

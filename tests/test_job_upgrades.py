@@ -1,0 +1,64 @@
+"""Jobs that release 0.3.0 began, on nodes that are then upgraded."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import Cluster, release, wait_until
+from sweeping import Sweep
+
+SPLIT = {"distance": 3, "p_bulk": 0.001, "p_seam": 0.01, "rounds_per_shot": 3, "estimator": "splitting"}
+
+
+def earlier(*words: object) -> str:
+    return subprocess.check_output([release("c689fd7a") / "build/seamgrid", *map(str, words)], text=True)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        earlier("up", "--dir", cluster.directory, "--units", 1)
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluster, tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, SPLIT, seconds=3600)
+    job = earlier("submit", sweep.workload, "--cluster", cluster.file).split()[-1]
+
+    def runs() -> dict[str, int]:
+        shown = json.loads(cluster.run("job", "show", job, "--json", check=False).stdout or "{}")
+        return {point["strong_id"]: point["splitting"]["runs"] for point in shown.get("points", [])}
+
+    def stored() -> Any:
+        cluster.run("job", "cancel", job)
+        cluster.run("job", "fetch", job, "--out", sweep.out)
+        return json.loads((sweep.out / "tallies.json").read_text())["points"]
+
+    wait_until(lambda: sum(runs().values()))
+    ((old, before),) = runs().items()
+    for node in 2, 1, 0:
+        cluster.kill(node)
+        cluster.up("--only", node)
+    upgraded = sum(runs().values())
+    wait_until(lambda: sum(runs().values()) > upgraded + 100)
+    first = stored()
+    (new,) = first.keys() - {old}
+    assert first[old]["split"]["runs"] >= before
+    assert [(first[id]["split"]["method"], first[id]["superseded"]) for id in (old, new)] == [
+        (1, True),
+        (2, False),
+    ]
+
+    earlier("job", "extend", job, sweep.workload, "--cluster", cluster.file)
+    wait_until(lambda: runs().get(new, 0) > first[new]["split"]["runs"])
+    second = stored()
+    assert second.keys() == first.keys()
+    assert second[old] == first[old]
+    assert (second[new]["split"]["method"], second[new]["superseded"]) == (2, False)
