@@ -1,9 +1,16 @@
-# A job fails after `recover` has lost a cursor
+# A job failed after `recover` had lost a cursor
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing operators' tools.
+**Found by:** a model that wrote none of the code, testing operators' tools.
 
-A node returns with a nearly full disk, and frees rounds that were read. The other two disks are lost. `recover` succeeds, and the job then fails.
+**How it showed:** A node returned with a nearly full disk, and freed rounds that were read. The other two disks were lost. `recover` succeeded, and the job failed with 24,500 of its 42,000 shots.
 
-**Cause, as read.** The stream goes on from a cursor without its state, which held the job's counts.
+**Cause:** The stream goes on from a cursor without its state, which held the counts. Or its log is skipped to the cursor by a seal, after which its shots aren't the plan's. Generators took both for someone's meddling.
 
-**Test.** `tests/bugs/open/a_job_goes_on_after_recover_lost_a_cursor.py`.
+**Fix:** All of a job's rounds can be drawn again. The generator tells the lead, which swaps the stream for an empty one in one write to the catalog.
+Of two streams in one place, the higher id counts. A point shows its saved count until the new streams pass that.
+
+**Rejected:** Counting the lost part again within the generator. That needs a second way to check a stream, and can't undo the seal.
+
+**Test:** The script, and `NextGenerator.CallsAStreamLost*`.
+
+**Cost:** The stream does all its work again, and its lag shows that.

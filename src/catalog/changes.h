@@ -108,10 +108,16 @@ struct CreateRunStreams {
   std::optional<RunRoom> room;  ///< As a generator has worked it out from the models.
   SG_FIELDS(run, streams, room)
 };
-/// The five above are steps of this.
+/// Puts an empty stream in the place of each of these. It does nothing unless the run is running.
+struct RenewRunStreams {
+  RunTag run = 0;
+  std::vector<StreamId> streams;
+  SG_FIELDS(run, streams)
+};
+/// The six above are steps of this.
 struct JobChange {
   std::string id;
-  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams> step;
+  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams, RenewRunStreams> step;
   // The node that is asked fills these in, so they aren't sent.
   Caller caller;
   int64_t time_ms = 0;

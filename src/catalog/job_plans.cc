@@ -248,6 +248,27 @@ struct JobPlanner {
       plan_creation(wanted, kAnyRevision, context, edit);
     }
   }
+
+  void operator()(const RenewRunStreams& renewal) const {
+    check_is_node();
+    const JobRun* const run = find() != nullptr ? find()->run(renewal.run) : nullptr;
+    if (run == nullptr || run->state != RunState::kRunning) return;
+    // A deletion commits with its creation, or the run would fail for want of a stream.
+    const bool is_alone = edit.writes_wanted() == 0;
+    for (const StreamId id : renewal.streams) {
+      const StreamRecord* const lost = catalog.stream(id);
+      if (lost == nullptr || lost->job_run != renewal.run) continue;
+      if (!is_alone || edit.writes_wanted() + 2 > kStreamsPerTransaction) return edit.defer();
+      StreamRecord fresh = *lost;
+      fresh.name = fmt::format("job-{}-{}.{}-{}", change.id, find()->number_of(*run), id, lost->job_stream);
+      if (edit.catalog().stream(fresh.user, fresh.name) != nullptr)
+        throw Error("user {} has a stream named {} already", fresh.user, fresh.name);
+      fresh.placement = 0;
+      if (!fresh.moving_to.empty()) fresh.replicas = std::exchange(fresh.moving_to, {});
+      edit.erase(*lost, 0);
+      edit.create(std::move(fresh));
+    }
+  }
 };
 
 }  // namespace

@@ -121,15 +121,18 @@ RunReport JobGenerator::report(RunTag tag, const Run& run) const {
   // `GeneratorReport::load`.
   own.is_ready = loaded.devices && loads_ > run.loads_before;
   std::map<uint32_t, std::string> failures;
+  std::set<StreamId> lost;
   if (run.share) {
     own.open_streams = run.share->open_streams();
     std::tie(own.backlog, own.lag_ms) = std::pair(run.pace.backlog, 1e3 * to_seconds(run.pace.lag));
     failures = run.share->failures();
+    lost = run.share->lost_streams();
   }
-  if (failures.empty() && own.failure.empty()) return own;
+  if (failures.empty() && lost.empty() && own.failure.empty()) return own;
   std::set<std::set<NodeId>> told;  // One stream that it can't load stands for all with the same replicas.
   for (const StreamRecord& stream : catalog_->streams) {
     if (stream.job_run != tag) continue;
+    if (lost.contains(stream.id)) own.lost_streams.push_back(stream.id);
     if (failures.contains(stream.job_stream)) {
       own.stream_failures[stream.job_stream] = {failures.at(stream.job_stream), stream.replicas};
     } else if (!own.failure.empty() && !loaded.can_run(stream) &&

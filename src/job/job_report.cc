@@ -16,7 +16,10 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kGatherTimeout = std::chrono::seconds(5);
 constexpr Duration kGlanceTimeout = std::chrono::seconds(1);
 
-std::pair<bool, Round> reach_of(const StreamSighting& stream) { return {stream.cursor.done, stream.round}; }
+/// A stream that replaces a lost one has a higher id.
+auto reach_of(const StreamSighting& stream) {
+  return std::tuple(stream.id, stream.cursor.done, stream.round);
+}
 
 bool has_reached(const RunCounts& counts, const StreamSighting& stream) {
   const auto kept = counts.streams.find(stream.index);

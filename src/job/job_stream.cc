@@ -108,6 +108,8 @@ void JobStream::start(Time now, const RunClock& clock) {
   const Round end = ends_.last ? ends_.last->end().round : 0;
   if (resumed_at_ > end)
     return give_up(fmt::format("its cursor is at round {}, and its end at {}", resumed_at_, end));
+  is_lost_ = has_lost(saved);
+  if (is_lost_) return drop();
   on_acknowledged(end);
   std::string failure;
   try {
@@ -144,6 +146,17 @@ void JobStream::start(Time now, const RunClock& clock) {
   set_pace(now);
   feeder_->start(producer_);
   stage_ = Stage::kFeeding;
+}
+
+bool JobStream::has_lost(const Cursor& saved) const try {
+  if (saved.state.empty()) return saved.position != Position();
+  const std::optional<Extent>& last = ends_.last;
+  if (!last || last->rounds != 0 || !last->sealed || saved.position != last->end()) return false;
+  // A producer's seal ends a shot, and moves no cursor.
+  return last->first.round_in_shot == 0 ||
+         StreamFigures::in(unpack<JobCursor>(saved.state)).checker.deliveries.position != saved.position;
+} catch (const Error&) {
+  return false;  // `take_figures` says what is wrong.
 }
 
 void JobStream::take_figures(const Cursor& saved) {

@@ -79,6 +79,9 @@ class JobStream {
   bool is_over() const { return stage_ == Stage::kOver; }
   /// Once it is over: why it let go, if another generator might do better and none had taken the stream.
   const std::string& trouble() const { return trouble_; }
+  /// Once it is over: whether `recover` has lost what the stream had counted, so that nobody can go on with
+  /// it.
+  bool is_lost() const { return is_lost_; }
   bool has_delivered() const { return checker_ && checker_->deliveries().position.round > resumed_at_; }
 
  private:
@@ -86,6 +89,8 @@ class JobStream {
 
   void bid(const Open& open);
   void start(Time now, const RunClock& clock);
+  /// Whether `recover` has left it without its state, or skipped the log to it.
+  bool has_lost(const Cursor& saved) const;
   /// The baton's figures, or else those of the saved cursor. Throws `Error` if they are malformed.
   void take_figures(const Cursor& saved);
   /// Throws `Error` if the plan wouldn't have left the stream so.
@@ -153,6 +158,7 @@ class JobStream {
   Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;
   std::string trouble_;
+  bool is_lost_ = false;
   StreamsPace pace_;
   Round end_ = 0;  ///< Fixed from kDraining on.
   std::optional<Time> vacant_since_ =

@@ -137,6 +137,7 @@ class NextGenerator : public testing::Test {
     workers.stop();
     EXPECT_EQ(wrong(), 0);
     trouble_ = stream.trouble();
+    is_lost_ = stream.is_lost();
     const Bytes state = cluster_.cursor_of("s").state;
     return state.empty() ? StreamFigures{} : StreamFigures::in(unpack<JobCursor>(state));
   }
@@ -145,7 +146,8 @@ class NextGenerator : public testing::Test {
   const StreamPlan plan_ = hundred_shots();
   const Extent sent_{{}, 100, 70};
   const Time long_ago_ = Clock::now() - 1h;
-  std::string trouble_;  ///< Of the last `run`.
+  std::string trouble_;  ///< Of the last `run`, like the next.
+  bool is_lost_ = false;
 };
 
 /// Has been outbid on an empty stream, and doesn't know.
@@ -230,6 +232,21 @@ TEST_F(NextGenerator, FailsAStreamWhoseCursorIsAtNoPlaceOfItsShots) {
   figures.checker.deliveries.position = {70, 0, 1'000'000};
   ends().consumer->confirm(figures.cursor());
   EXPECT_EQ(run(long_ago_, [](Client::Ends&) {}).failure, "someone else has moved its cursor");
+}
+
+TEST_F(NextGenerator, CallsAStreamLostWhoseCursorHasNoState) {
+  ends().consumer->confirm({sent_.at(70)});
+  EXPECT_FALSE(run(long_ago_, [](Client::Ends&) {}).done);
+  EXPECT_TRUE(is_lost_);
+}
+
+TEST_F(NextGenerator, CallsAStreamLostWhoseLogHasSkippedToItsCursor) {
+  StreamFigures figures;
+  figures.checker.deliveries.position = sent_.at(90);
+  const Extent seal{.first = sent_.at(90), .sealed = true};
+  ends().consumer->confirm({seal.end(), figures.cursor().state});
+  EXPECT_FALSE(run(long_ago_, [&](Client::Ends& opened) { opened.last = seal; }).done);
+  EXPECT_TRUE(is_lost_);
 }
 
 TEST_F(NextGenerator, FailsAStreamThatHasShotsOfAnotherLength) {

@@ -188,6 +188,7 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
   streams_[index] =
       std::make_shared<Held>(stream.name, std::move(plan), checkers_points_[run_->places[index].point],
                              origin, open, workers_, gap_workers_.at(run_->streams[index].name.user).get());
+  streams_[index]->id = stream.id;
   streams_[index]->baton = std::move(baton);
   set_leeways(Clock::now());
   spells_[index] = {};
@@ -235,6 +236,11 @@ std::map<uint32_t, std::string> RunShare::failures() const {
     if (trouble.in_a_row >= JobPolicy::kMostTroubles) reasons[index] = trouble.reason;
   }
   return reasons;
+}
+
+std::set<StreamId> RunShare::lost_streams() const {
+  const std::lock_guard lock(mutex_);
+  return lost_;
 }
 
 uint32_t RunShare::open_streams() const {
@@ -337,6 +343,10 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
     Trouble& trouble = troubles_[index];
     const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
     trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
+  }
+  if (stream.is_lost()) {
+    lost_.insert(held->id);
+    troubles_[index] = {.until = Clock::now() + JobPolicy::kLeaveAfterTrouble.first};
   }
   streams_.erase(index);
   spells_.erase(index);

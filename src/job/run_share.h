@@ -30,6 +30,7 @@ class RunShare final : public Share {
   bool lacks_counts(Time now) const override;
   double least_age(uint32_t stream, Round cursor) const override;
   std::map<uint32_t, std::string> failures() const override;
+  std::set<StreamId> lost_streams() const override;
   uint32_t open_streams() const override;
   StreamsPace take_pace() override;
 
@@ -50,6 +51,7 @@ class RunShare final : public Share {
     Time spared_at;  ///< `tending` guards it too, like the next.
     Round spared_round = 0;
     // The share's lock guards these.
+    StreamId id = 0;
     Round backlog = 0;
     std::optional<Leeway> leeway;
     std::optional<Blob> baton;  ///< For `stream`, like the next two.
@@ -101,6 +103,7 @@ class RunShare final : public Share {
   std::set<uint32_t> moving_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
   std::map<uint32_t, Trouble> troubles_;
+  std::set<StreamId> lost_;
   std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.
   Look untold_;                                      ///< Only what is told once.
   bool is_hurrying_ = false;

@@ -79,6 +79,8 @@ class Share {
   virtual double least_age(uint32_t stream, Round cursor) const = 0;
   /// The streams that it keeps having trouble with, and why.
   virtual std::map<uint32_t, std::string> failures() const = 0;
+  /// See `JobStream::is_lost`. They may have been replaced since.
+  virtual std::set<StreamId> lost_streams() const { return {}; }
   virtual uint32_t open_streams() const = 0;
   virtual StreamsPace take_pace() { return {}; }
 };

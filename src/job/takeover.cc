@@ -37,7 +37,9 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
   runs_.clear();
   for (const auto& [tag, run] : runs) runs_[tag] = {run};
   for (auto& [id, stream] : streams_.all) stream.is_placed = stream.is_resting = false;
+  std::map<std::pair<RunTag, uint32_t>, StreamId> in_place;
   for (const StreamRecord& record : streams) {
+    in_place[{record.job_run, record.job_stream}] = record.id;
     KnownStream& stream = streams_.all[record.id];
     stream.record = record;
     stream.is_placed = std::ranges::count(record.replicas, self_) != 0;
@@ -45,7 +47,10 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
   }
   std::erase_if(streams_.all, [&](const auto& each) {
     const auto& [id, stream] = each;
-    if (runs_.contains(stream.record.job_run) && (stream.is_placed || stream.spell)) return false;
+    const auto placed = in_place.find({stream.record.job_run, stream.record.job_stream});
+    const bool is_replaced = placed != in_place.end() && placed->second != id;
+    if (runs_.contains(stream.record.job_run) && !is_replaced && (stream.is_placed || stream.spell))
+      return false;
     watches_.erase(id);
     doubtful_.erase(id);
     cold_ -= stream.is_cold ? 1 : 0;

@@ -100,7 +100,9 @@ void JobHost::on_replicas(std::vector<JobReplica> changed, bool is_whole) {
     const std::lock_guard lock(mutex_);
     for (const JobReplica& replica : changed) {
       JobReplica& kept = replicas_[{replica.sighting.run, replica.sighting.index}];
-      if (replica.sighting.round >= kept.sighting.round) kept.sighting = replica.sighting;
+      if (std::pair(replica.sighting.id, replica.sighting.round) >=
+          std::pair(kept.sighting.id, kept.sighting.round))
+        kept.sighting = replica.sighting;
       kept.used_at = replica.used_at;
     }
     if (is_whole || whole_at_) whole_at_ = now;

@@ -14,8 +14,11 @@ void KnownCounts::on_news(const NodeNews& news) {
   for (const StreamNews& stream : news.streams) {
     Run& run = runs_[stream.run];
     run.revision = news.revision;
-    const auto [place, is_new] = run.streams.try_emplace(stream.index);
+    const auto [place, is_first] = run.streams.try_emplace(stream.index);
     StreamSighting& kept = place->second;
+    if (stream.id < kept.id) continue;  // It has been replaced.
+    const bool is_new = is_first || stream.id != kept.id;
+    if (is_new) kept = {};
     const JobCursor cursor{stream.cursor.done,
                            stream.cursor.tally.size() != 0 ? stream.cursor.tally : kept.cursor.tally};
     if (!is_new && stream.round == kept.round && cursor.fields() == std::as_const(kept.cursor).fields())

@@ -36,7 +36,9 @@ struct RunReport {
   bool is_loading = false;                            ///< It lacks the device of one of its node's streams.
   Round backlog = 0;                                  ///< See `RunPace`, for the next too.
   double lag_ms = 0;
-  SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures, is_loading, backlog, lag_ms)
+  std::vector<StreamId> lost_streams;  ///< See `Share`.
+  SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures, is_loading, backlog, lag_ms,
+            lost_streams)
 };
 
 /// What a generator says of itself and its node.

@@ -57,7 +57,20 @@ void RunSteps::advance(const JobRecord& job, const JobCatalog& catalog, Time now
   if (!runs_.contains(record.tag)) return;
   const LedRun& run = runs_.at(record.tag);
   if (record.state == RunState::kOpening) return open(job, *run.planned(), catalog, now);
-  if (const std::optional<AdvanceRun> end = end_of(record, run, catalog)) finish(job, *end, catalog);
+  if (const std::optional<AdvanceRun> end = end_of(record, run, catalog)) return finish(job, *end, catalog);
+  renew_lost_streams(job.id, record.tag);
+}
+
+void RunSteps::renew_lost_streams(const std::string& job, RunTag run) {
+  std::set<StreamId> lost;
+  for (const RunReport* report : roster_.ready_for(run))
+    lost.insert(report->lost_streams.begin(), report->lost_streams.end());
+  if (lost.empty()) return;
+  spdlog::warn("{} streams of job {} have lost their counts, and start again", lost.size(), job);
+  errands_.start({.run = run}, {JobChange{job, RenewRunStreams{run, {lost.begin(), lost.end()}}}},
+                 [job, run](const std::string& reason) {
+                   return JobChange{job, failed(run, reason)};
+                 });
 }
 
 void RunSteps::open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now) {

@@ -31,6 +31,7 @@ class RunSteps {
   void open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now);
   void create_streams(const PlannedRun& planned, const RunNeeds& needs);
   void start_when_open(const PlannedRun& planned, Time now);
+  void renew_lost_streams(const std::string& job, RunTag run);
   /// How a running run should end, if it should.
   std::optional<AdvanceRun> end_of(const JobRun& record, const LedRun& run, const JobCatalog& catalog) const;
   void finish(const JobRecord& job, AdvanceRun end, const JobCatalog& catalog);
