@@ -113,7 +113,7 @@ GeneratorReport JobGenerator::report(const Visit& visit) const {
 
 RunReport JobGenerator::report(RunTag tag, const Run& run) const {
   const RunLoader::Run& loaded = loader_[tag];
-  RunReport own{.is_loading = !loaded.missing.empty()};
+  RunReport own{.is_loading = !loaded.missing.empty(), .is_unable = is_unable(tag)};
   if (!loaded.devices || own.is_loading)
     own.failure = std::ranges::count(host_.hopeless, tag) != 0 ? kFilesAreLost : loaded.failure;
   if (!loaded.planned) return own;
@@ -161,8 +161,17 @@ void JobGenerator::step() {
   SG_CHECK(runs_.size() == catalog_->stream_counts.size());
   loader_.step(catalog_);
   for (auto& [tag, run] : runs_) tend(tag, run);
+  std::vector<RunTag> forgone;
+  for (const auto& [tag, run] : runs_) {
+    if (!run.share && is_unable(tag)) forgone.push_back(tag);
+  }
+  taker_.forgo(std::move(forgone));
   taker_.follow(runnable_catalog(), ready_shares());
   if (!is_witness_) election_.step(state(), followed_at_, follower_.holder());
+}
+
+bool JobGenerator::is_unable(RunTag run) const {
+  return is_witness_ || !host_.can_save_pieces || !loader_[run].failure.empty();
 }
 
 void JobGenerator::tend(RunTag tag, Run& run) {

@@ -51,6 +51,8 @@ class JobGenerator {
 
   void tick();
   void step();
+  /// See `RunReport`.
+  bool is_unable(RunTag run) const;
   void tend(RunTag tag, Run& run);
   /// The runs whose streams it may take.
   std::map<RunTag, Share*> ready_shares() const;

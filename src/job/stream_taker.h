@@ -13,6 +13,8 @@ class StreamTaker {
 
   /// `ready` are the runs whose streams it may take. Call it when either changes, and before a share goes.
   void follow(std::shared_ptr<const JobCatalog> catalog, std::map<RunTag, Share*> ready);
+  /// See `Vitals::forgone`.
+  void forgo(std::vector<RunTag> runs) { takeover_.forgo(std::move(runs)); }
   /// From its own node.
   void on_news(const NodeNews& news);
 

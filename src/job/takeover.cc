@@ -347,7 +347,8 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
       if (rank(node, vitals->health) < rank(self_, crew_.health()))
         turns += (stream.has_started ? Policy::kTurn : Policy::kWhileOpening) + crew_.patience() -
                  Policy::kPatience;
-    } else if (!watch.heir && node == heir) {
+    } else if (!watch.heir && node == heir &&
+               (vitals == nullptr || std::ranges::count(vitals->forgone, record.job_run) == 0)) {
       turns += vitals != nullptr && !stream.has_started ? Policy::kTurnOfALoader : Policy::kTurnOfAStarter;
     }
   }
@@ -445,6 +446,7 @@ void Takeover::send_beats(Time now) {
     beat.vitals = crew_.vitals_for(node, now);
     beat.vitals.work = work_;
     beat.vitals.ready = ready_runs();
+    beat.vitals.forgone = forgone_;
     send_(node, std::move(beat));
   }
   for (auto& [heir, batons] : std::exchange(unsent_batons_, {})) send_(heir, std::move(batons));

@@ -30,6 +30,8 @@ class Takeover {
 
   /// The streams of those runs that are placed on this node. The shares must last until the next call.
   void follow(const std::vector<StreamRecord>& streams, const std::map<RunTag, Run>& runs, Time now);
+  /// See `Vitals::forgone`.
+  void forgo(std::vector<RunTag> runs) { forgone_ = std::move(runs); }
   /// The generators that it must have links to.
   std::set<NodeId> peers() const;
   void set_cells(Cells cells) { shedding_.set_cells(std::move(cells)); }
@@ -107,6 +109,7 @@ class Takeover {
   const NodeId self_;
   const SendTakeoverMail send_;
   std::map<RunTag, FollowedRun> runs_;
+  std::vector<RunTag> forgone_;
   KnownStreams streams_;
   std::unordered_map<StreamId, Watch> watches_;  ///< Invariant: one for each of `streams_`.
   std::map<NodeId, Peer> peers_;                 ///< Invariant: one for each of the crew's.

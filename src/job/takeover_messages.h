@@ -43,10 +43,11 @@ struct Vitals {
   double capacity = 1;  ///< Machines get work in proportion to this.
   double speed = 0;     ///< See `NodeNews`.
   double jitter_ms = 0;
-  double usual_speed = 0;  ///< In its cell, which `capacity` goes by.
-  double busy = 0;         ///< See `NodeNews`.
+  double usual_speed = 0;       ///< In its cell, which `capacity` goes by.
+  double busy = 0;              ///< See `NodeNews`.
+  std::vector<RunTag> forgone;  ///< The runs that it can't get ready for.
   SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms, usual_speed,
-            busy)
+            busy, forgone)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };

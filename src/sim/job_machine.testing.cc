@@ -59,6 +59,7 @@ class JobSeat::Host final : public HostMachine {
   std::optional<Blob> piece(RunTag, const std::string&) const override { return std::nullopt; }
   void add_to(NodeStatus&) override {}
   std::set<RunTag> hopeless_runs() const override { return {}; }
+  bool can_save_pieces() const override { return true; }
   uint64_t room() const override { return uint64_t{1} << 40; }
 
   void add_progress(RunTag run, const ProgressNews& news) override try {

@@ -30,6 +30,7 @@ class HostMachine {
   virtual void want_pieces(const WantedPieces& wanted) = 0;
   virtual void add_to(NodeStatus& status) = 0;
   virtual std::set<RunTag> hopeless_runs() const = 0;
+  virtual bool can_save_pieces() const = 0;
   virtual void add_progress(RunTag run, const ProgressNews& news) = 0;
   virtual JobsProgress progress() const = 0;
   /// The disk's free bytes beyond its reserve.

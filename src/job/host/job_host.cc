@@ -198,7 +198,8 @@ void JobHost::tell(Link& link) {
                 .following = control_.follows_catalog(),
                 .hopeless = {hopeless.begin(), hopeless.end()},
                 .unread_room = std::min(cluster_.limits.node.unread_bytes, unread_share(machine_->room())),
-                .is_first = !link.revision};
+                .is_first = !link.revision,
+                .can_save_pieces = machine_->can_save_pieces()};
   catalog_.read([&](const IndexedCatalog& catalog) {
     news.revision = catalog->revision;
     if (std::exchange(link.revision, news.revision) != news.revision)

@@ -177,6 +177,11 @@ JobPieces::Lack JobPieces::lack(const Catalog& catalog) const {
   return lack;
 }
 
+bool JobPieces::is_stuck() const {
+  const std::lock_guard lock(mutex_);
+  return !failure_.empty();
+}
+
 std::set<RunTag> JobPieces::hopeless_runs() const {
   const std::lock_guard lock(mutex_);
   return hopeless_;

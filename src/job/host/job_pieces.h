@@ -28,6 +28,8 @@ class JobPieces {
   Lack lack(const Catalog& catalog) const;
   /// The unfinished runs that need a piece which every member has said that it lacks.
   std::set<RunTag> hopeless_runs() const;
+  /// Whether it failed to save a piece that it still lacks.
+  bool is_stuck() const;
 
  private:
   using Piece = std::pair<RunTag, std::string>;

@@ -29,6 +29,7 @@ class JobStore {
     if (pieces_.want(wanted)) loop_->wake();
   }
   std::set<RunTag> hopeless_runs() const { return pieces_.hopeless_runs(); }
+  bool can_save_pieces() const { return !pieces_.is_stuck(); }
 
   /// It is on the disk a moment later.
   void add_progress(RunTag run, const ProgressNews& news);

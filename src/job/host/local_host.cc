@@ -44,6 +44,7 @@ class LocalHostMachine final : public HostMachine {
       status.report.jobs_problem = "it runs no jobs, since its generator " + problem;
   }
   std::set<RunTag> hopeless_runs() const override { return store_.hopeless_runs(); }
+  bool can_save_pieces() const override { return store_.can_save_pieces(); }
   void add_progress(RunTag run, const ProgressNews& news) override { store_.add_progress(run, news); }
   JobsProgress progress() const override { return store_.progress(); }
   uint64_t room() const override { return store_.files().room(); }

@@ -36,7 +36,9 @@ struct HostNews {
   /// Since the link's last news. They cross the node's loop, which has no time for all at every change.
   StreamChanges streams;
   bool is_first = false;  ///< Of its link.
-  SG_FIELDS(made_at_ns, revision, catalog, following, hopeless, unread_room, streams, is_first)
+  bool can_save_pieces = true;
+  SG_FIELDS(made_at_ns, revision, catalog, following, hopeless, unread_room, streams, is_first,
+            can_save_pieces)
 };
 
 /// To the host, what a lead has told, to be saved. To the generator, before a link's first `HostNews`, all

@@ -37,8 +37,9 @@ struct RunReport {
   Round backlog = 0;                                  ///< See `RunPace`, for the next too.
   double lag_ms = 0;
   std::vector<StreamId> lost_streams;  ///< See `Share`.
+  bool is_unable = false;              ///< If it lacks any device, it isn't worth waiting for.
   SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures, is_loading, backlog, lag_ms,
-            lost_streams)
+            lost_streams, is_unable)
 };
 
 /// What a generator says of itself and its node.

@@ -50,8 +50,11 @@ size_t Roster::open_streams(RunTag run) const {
   return open;
 }
 
-size_t Roster::workers() const {
-  return std::ranges::count_if(present_, [](const auto& node) { return !node.second.report.is_witness; });
+bool Roster::awaits_loading(RunTag run) const {
+  return std::ranges::any_of(present_ | std::views::keys, [&](NodeId node) {
+    const RunReport* const report = find(node, run);
+    return report == nullptr || (!report->is_unable && (!report->is_ready || report->is_loading));
+  });
 }
 
 double Roster::cores() const {

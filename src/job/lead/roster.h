@@ -30,8 +30,8 @@ class Roster {
   /// Of those that have loaded the run.
   std::vector<const RunReport*> ready_for(RunTag run) const;
   size_t open_streams(RunTag run) const;
-  /// Those that are no witnesses.
-  size_t workers() const;
+  /// Whether any is still loading the run, and may succeed.
+  bool awaits_loading(RunTag run) const;
 
   double cores() const;
   /// Without its cores and its time left.

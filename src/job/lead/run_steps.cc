@@ -127,8 +127,7 @@ void RunSteps::start_when_open(const PlannedRun& planned, Time now) {
   Watch& watch = watches_.at(planned.tag);
   if (!watch.opened_at || open > watch.most_open)
     std::tie(watch.opened_at, watch.most_open) = std::pair(now, open);
-  if ((!are_all_open || ready.size() < roster_.workers() ||
-       std::ranges::any_of(ready, &RunReport::is_loading)) &&
+  if ((!are_all_open || roster_.awaits_loading(planned.tag)) &&
       now < *watch.opened_at + LeadPolicy::kWaitForStandbys)
     return;
   change(planned.job_id,

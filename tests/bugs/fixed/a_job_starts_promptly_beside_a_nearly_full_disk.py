@@ -12,7 +12,7 @@ from release_lab import *
 small_disk(TMP / "node1", f"size={1500 if CONTROL else 600}m")
 lab = Lab(3)
 lab.start(*lab.ids)
-assert lab.serve()
+assert lab.serve({0, 2})
 job = lab.submit(f'name = "night"\n{POINT}max_shots = 600\nrate = 2000\ncount = 3')
 began = time.time()
 assert until(lambda: lab.job(job).get("started"), 100)
