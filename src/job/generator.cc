@@ -161,6 +161,12 @@ void JobGenerator::step() {
   SG_CHECK(runs_.size() == catalog_->stream_counts.size());
   loader_.step(catalog_);
   for (auto& [tag, run] : runs_) tend(tag, run);
+  for (const auto& [id, job] : catalog_->jobs) {
+    // Its end may have to wait long for some stream's replicas.
+    if (const JobRun& record = job.current();
+        record.is_active() && record.cancelling && runs_.at(record.tag).share)
+      runs_.at(record.tag).share->let_go();
+  }
   std::vector<RunTag> forgone;
   for (const auto& [tag, run] : runs_) {
     if (!run.share && is_unable(tag)) forgone.push_back(tag);

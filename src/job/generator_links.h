@@ -52,6 +52,8 @@ class GeneratorLinks {
 
   /// The link is open, and that node has a generator. For this generator itself, the link to its node is.
   bool is_up(NodeId node) const;
+  /// The same, and it dials a link that doesn't exist.
+  bool reaches(NodeId node) { return dial(node) != nullptr && is_up(node); }
   /// False if it is dropped, since the link isn't up or is full. It dials a link that doesn't exist. Mail to
   /// this generator itself comes in a later turn, but that of `kHost` goes to its node.
   template <class Message>

@@ -30,16 +30,20 @@ void Errands::start_after(Subject subject, std::function<CatalogChange()> prepar
     if (alive.expired()) return;
     std::optional<CatalogChange> change;
     std::string failure;
+    bool is_setback = true;
     try {
       change = prepare();
+    } catch (const NodesAreAway& error) {
+      failure = error.what();
+      is_setback = false;
     } catch (const std::exception& error) {
       failure = error.what();
     }
-    loop.post([this, alive, subject, change = std::move(change), failure = std::move(failure)] {
+    loop.post([this, alive, subject, is_setback, change = std::move(change), failure = std::move(failure)] {
       if (alive.expired()) return;
       Errand& errand = errands_.at(subject);
       SG_CHECK(errand.stage == Errand::Stage::kPreparing);
-      if (!change) return fail(errand, failure);
+      if (!change) return fail(errand, failure, is_setback);
       errand.changes = {*change};
       send_next(errand);
     });
@@ -55,9 +59,13 @@ void Errands::send_next(Errand& errand) {
   errand.changes.pop_front();
 }
 
-void Errands::fail(Errand& errand, const std::string& reason) {
+void Errands::fail(Errand& errand, const std::string& reason, bool is_setback) {
   if (std::exchange(complaint_, reason) != reason) spdlog::warn("{}", reason);
-  setbacks_.on_failure(errand.began, loop_.now());
+  if (is_setback) {
+    setbacks_.on_failure(errand.began, loop_.now());
+  } else {
+    awaits_nodes_until_ = loop_.now() + LeadPolicy::kSeekAbsentFor;
+  }
   errand.stage = Errand::Stage::kFailed;
   errand.until = loop_.now() + LeadPolicy::kRestAfterFailure;
 }

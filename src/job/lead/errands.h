@@ -29,6 +29,8 @@ class Errands {
   /// An errand lasts until the lead's catalog shows its effect, or for a rest after its failure.
   bool is_under_way(Subject subject) const { return errands_.contains(subject); }
   size_t runs_under_way() const;
+  /// Whether one has lately met `NodesAreAway`.
+  bool awaits_nodes() const { return loop_.now() < awaits_nodes_until_; }
 
   // Only for a subject that has none under way.
   void start(Subject subject, std::deque<CatalogChange> changes, OnRefused on_refused = nullptr);
@@ -52,7 +54,7 @@ class Errands {
 
   Errand& add(Subject subject);
   void send_next(Errand& errand);
-  void fail(Errand& errand, const std::string& reason);
+  void fail(Errand& errand, const std::string& reason, bool is_setback = true);
 
   Loop& loop_;
   ThreadPool& pool_;
@@ -60,6 +62,7 @@ class Errands {
   const std::function<void(const ChangeOrder&)> send_;
   std::map<Subject, Errand> errands_;  ///< Invariant: one that is `kPreparing` stays until that has ended.
   std::string complaint_;              ///< The last that was logged.
+  Time awaits_nodes_until_ = Time::min();
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
 };
 

@@ -98,6 +98,8 @@ bool Follower::yield_to(NodeId lead, bool holds) {
 void Follower::answer(NodeId from, const Visit& visit) {
   VisitReply reply{visit.lead, visit.number, instance_, yield_to(from, visit.holds)};
   reply.report = handlers_.report(visit);
+  std::ranges::copy_if(visit.sought, std::back_inserter(reply.report.found),
+                       [this](NodeId node) { return links_.reaches(node); });
   std::map<RunTag, uint64_t> heard;
   for (const auto& [tag, run] : visit.runs) {
     if (catalog_->is_active(tag)) heard[tag] = visit.follower == instance_ ? run.heard : 0;

@@ -90,6 +90,7 @@ void Lead::visit(NodeId node) {
   contact.visited_at = loop_.now();
   Visit visit{
       .lead = instance_, .number = contact.awaited = ++visits_, .holds = holds_, .leases = deal(node)};
+  if (errands_.awaits_nodes()) visit.sought = roster_.absent();
   contact.briefing.write(runs_, visit);
   for (auto& [tag, run] : visit.runs)
     run.wants_needs = catalog_->stream_counts.at(tag) < runs_.at(tag).planned()->streams.size();

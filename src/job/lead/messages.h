@@ -52,7 +52,8 @@ struct GeneratorReport {
   bool is_slow = false;       ///< See `NodeReport`.
   bool is_witness = false;    ///< See `GeneratorSetup`.
   uint32_t split_method = 1;  ///< See `kSplitMethod`.
-  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness, split_method)
+  std::vector<NodeId> found;  ///< Those of `Visit::sought` that it reaches.
+  SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness, split_method, found)
 };
 
 /// From a lead, which has one under way to each generator at most. It is answered with `VisitReply`.
@@ -71,7 +72,8 @@ struct Visit {
   bool holds = true;           ///< It can act, and so turns other leads away.
   std::map<RunTag, Run> runs;  ///< Those whose plans it has.
   std::vector<RangeLease> leases;
-  SG_FIELDS(lead, number, follower, holds, runs, leases)
+  std::vector<NodeId> sought;  ///< Absent, while a run's end waits for replicas.
+  SG_FIELDS(lead, number, follower, holds, runs, leases, sought)
 };
 
 struct VisitReply {

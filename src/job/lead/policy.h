@@ -37,6 +37,8 @@ struct LeadPolicy {
   /// A node gives up on a change after 8 s.
   static constexpr Duration kChangeTimeout = Ms(10'000);
   static constexpr Duration kRestAfterFailure = Ms(500);
+  /// Longer than a try at ending a run takes.
+  static constexpr Duration kSeekAbsentFor = Ms(30'000);
 
   /// Once the streams are open, how long the start waits for the generators that would only take over. A
   /// stream that the lead hasn't seen open, as behind a cut link, is waited for as long.

@@ -30,6 +30,22 @@ const GeneratorReport* Roster::report_of(NodeId node) const {
   return present_.contains(node) ? &present_.at(node).report : nullptr;
 }
 
+std::vector<NodeId> Roster::absent() const {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(members_ | std::views::keys, std::back_inserter(nodes),
+                       [this](NodeId node) { return !present_.contains(node); });
+  return nodes;
+}
+
+std::set<NodeId> Roster::reached() const {
+  std::set<NodeId> nodes;
+  for (const auto& [id, node] : present_) {
+    nodes.insert(id);
+    nodes.insert(node.report.found.begin(), node.report.found.end());
+  }
+  return nodes;
+}
+
 const RunReport* Roster::find(NodeId node, RunTag run) const {
   const GeneratorReport* const report = report_of(node);
   return report != nullptr && report->runs.contains(run) ? &report->runs.at(run) : nullptr;

@@ -27,6 +27,9 @@ class Roster {
   const std::map<NodeId, Member>& members() const { return members_; }
   /// Null unless it is present.
   const GeneratorReport* report_of(NodeId node) const;
+  std::vector<NodeId> absent() const;
+  /// By this lead, or by a generator that could lead in its place.
+  std::set<NodeId> reached() const;
   /// Of those that have loaded the run.
   std::vector<const RunReport*> ready_for(RunTag run) const;
   size_t open_streams(RunTag run) const;

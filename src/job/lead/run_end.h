@@ -6,8 +6,10 @@
 namespace seamgrid {
 
 /// Gathers a run's last cursors, saves its result, and returns `end` with that. A run that has wrong counts
-/// ends as failed. It blocks, and throws `Unavailable` if some of the counts must be waited for.
-AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nodes, const PlannedRun& run,
-                       RunCounts counts, AdvanceRun end);
+/// ends as failed. It blocks, and throws `Unavailable` if some of the counts must be waited for. `reached` is
+/// as in `Roster`.
+AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nodes,
+                       const std::set<NodeId>& reached, const PlannedRun& run, RunCounts counts,
+                       AdvanceRun end);
 
 }  // namespace seamgrid

@@ -156,12 +156,13 @@ void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& ca
   LedRun& run = led->second;
   end.ran_ms = std::llround(1e3 * *run.seconds());
   run.count();
-  errands_.start_after({.run = end.run}, [&machine = machine_, nodes = catalog.members,
-                                          planned = run.planned(), counts = run.counts(), end] {
-    JobChange change{planned->job_id, save_result(machine, nodes, *planned, counts, end)};
-    spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
-    return change;
-  });
+  errands_.start_after(
+      {.run = end.run}, [&machine = machine_, nodes = catalog.members, reached = roster_.reached(),
+                         planned = run.planned(), counts = run.counts(), end] {
+        JobChange change{planned->job_id, save_result(machine, nodes, reached, *planned, counts, end)};
+        spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
+        return change;
+      });
 }
 
 void RunSteps::cancel_for_revoked_users(const JobCatalog& catalog) {

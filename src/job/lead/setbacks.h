@@ -1,8 +1,14 @@
 #pragma once
 
 #include "base/clock.h"
+#include "base/error.h"
 
 namespace seamgrid {
+
+/// No setback, since no other lead would reach them either.
+class NodesAreAway : public Unavailable {
+  using Unavailable::Unavailable;
+};
 
 /// Tells when a lead keeps failing or stalling. The cause may be its own, such as a cut link, so another
 /// should try.
