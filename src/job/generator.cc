@@ -230,7 +230,8 @@ std::shared_ptr<const JobCatalog> JobGenerator::runnable_catalog() {
 }
 
 GeneratorState JobGenerator::state() const {
-  GeneratorState state{catalog_, host_.revision};
+  GeneratorState state{
+      .catalog = catalog_, .revision = host_.revision, .majority_at = follower_.majority_at()};
   for (const auto& [tag, run] : runs_) {
     if (loader_[tag].planned) state.runs[tag] = loader_[tag].planned;
     if (const std::optional<Time> start = starts_.start_of(tag)) state.starts[tag] = *start;

@@ -17,7 +17,8 @@ TEST(JobWaits, NotForAGeneratorThatCannotLoadIt) {
 
 TEST(JobWaits, ForDeadReplicasUnderOneLead) {
   Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0), {.nodes = 5, .replicas = 3});
-  Job job(cluster, {.streams = 1, .clocked_shots = 1'000'000});
+  Job job(cluster,
+          {.streams = 1, .clocked_shots = 1'000'000, .unlogged = {.max_shots = 1}, .unlogged_points = 50});
   cluster.found();
   job.submit();
   cluster.world.run_for(10s);
@@ -25,13 +26,34 @@ TEST(JobWaits, ForDeadReplicasUnderOneLead) {
   for (const NodeId node : {replicas[0], replicas[1]}) cluster.server(node).lose_power();
   job.cancel();
   cluster.world.run_for(10s);
-  // A new lead would tell it every point again.
+  // The unfinished point may be told once a second. A new lead would tell all again.
   const uint64_t told = job.points_told[replicas[2]];
   cluster.world.run_for(40s);
-  EXPECT_EQ(job.points_told[replicas[2]], told);
+  EXPECT_LE(job.points_told[replicas[2]], told + 41);
   EXPECT_FALSE(job.is_over());
   cluster.server(replicas[0]).start();
   cluster.await(30s, "the job's end", [&] { return job.is_over(); });
+}
+
+TEST(JobWaits, NotForHalfOfTheMachinesWhileTheCatalogAndItsStreamsHaveMajorities) {
+  Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0),
+                  {.nodes = 12, .replicas = 3, .tracing = setting("SEAMGRID_TRACE", 0) != 0});
+  Job job(cluster, {.streams = 1, .clocked_shots = 300});
+  cluster.found();
+  job.submit();
+  cluster.await(10s, "the start", [&] { return job.record().state == RunState::kRunning; });
+  const ClusterStatus status = cluster.status();
+  std::vector<NodeId> left = status.nodes.at(0).reply.value().etcd.voters;
+  left.resize(majority_of(left.size()));
+  const StreamRecord& stream = status.catalog.streams.begin()->second;
+  size_t dead = 0;
+  for (const NodeId node : cluster.nodes()) {
+    if (std::ranges::count(left, node) != 0 || stream.is_on(node)) continue;
+    cluster.server(node).lose_power();
+    ++dead;
+  }
+  ASSERT_GE(dead, 6U);
+  cluster.await(120s, "the job's end", [&] { return job.is_over(); });
 }
 
 }  // namespace

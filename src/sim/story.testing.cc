@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control/promise.h"
 #include "sim/audit.testing.h"
 #include "sim/faults.testing.h"
 #include "sim/scene.testing.h"
@@ -28,7 +27,7 @@ ClusterOptions draw_cluster(uint64_t seed) {
   options.units.count = 1 + dice.below(3);
   if (dice.chance(0.5)) options.limits.replace_after_s = 2;
   if (options.replicas == 5 && dice.chance(0.25)) options.nodes = 15;
-  if ((options.replicas != 0 || options.nodes > kMaxVoters) && dice.chance(0.4))
+  if ((options.replicas != 0 || options.nodes > kUsualVoters) && dice.chance(0.4))
     options.racks = draw_racks(dice, options.nodes);
   return options;
 }
@@ -102,7 +101,7 @@ class Story : public Scene {
     }
     // A rack may have so many of the machines that it must hold a majority of the copies or voters.
     const size_t others = cluster.file.nodes.size() - lost.size();
-    return others >= majority_of(kMaxVoters) ? lost : std::vector<NodeId>();
+    return others >= majority_of(kUsualVoters) ? lost : std::vector<NodeId>();
   }
 
   void change_machines() {
@@ -146,14 +145,8 @@ class Story : public Scene {
   }
 
   void suffer_lasting_faults() {
-    bool job_may_wait =
-        false;  // Only without a majority of the nodes, and if `status` has said that it might.
     if (const std::vector<NodeId> lost = racks_to_lose(); !lost.empty() && world_.chance(0.6)) {
       world_.count("racks lost for good");
-      std::set<std::string> racks;
-      for (const NodeId id : lost) racks.insert(cluster.file.node(id).rack);
-      job_may_wait = 2 * lost.size() >= cluster.file.nodes.size() &&
-                     racks.size() > racks_to_spare(cluster.file, cluster.status()).members;
       for (const NodeId id : lost) cluster.server(id).lose_power();
     } else {
       faults_.strike_for_good();
@@ -166,7 +159,6 @@ class Story : public Scene {
     await_progress("from a healthy majority");
     for (Stream* stream : streams_in(Stage::kOpening, Stage::kRunning)) stream->closing |= world_.chance(0.8);
     await_progress("from a healthy majority, in closing");
-    if (job_may_wait) faults_.heal();
     cluster.await(kJobLimit, "a healthy majority to finish the job", [this] { return job_.is_over(); });
     faults_.heal();
     settle();

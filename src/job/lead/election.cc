@@ -48,6 +48,7 @@ bool Election::may_lead(const JobCatalog& catalog, Time followed_at, std::option
   const bool yields = holder && holder != self_ && (*holder < self_ || !holds_);
   const bool is_out_of_touch = now > followed_at + LeadPolicy::kTimeout;
   if (yields || is_out_of_touch) free_since_ = std::max(free_since_, now);
+  if (is_out_of_touch) out_of_touch_at_ = now;
   if (leads_ && is_out_of_touch) failed_at_ = now;
   // Having failed, it lets its hold run out and all others go first, for as long as it may take each to try.
   const auto nodes = std::ssize(catalog.members);
@@ -66,6 +67,7 @@ void Election::step(GeneratorState state, Time followed_at, std::optional<NodeId
     if (!leads) machine_.lead_loop().post([this] { lead_.reset(); });
   }
   SG_CHECK(leads_ || !holds_);
+  state.majority_at = std::max(state.majority_at, out_of_touch_at_);
   const auto members = state.catalog->members | std::views::keys;
   links_.keep(Topic::kLead, leads ? std::set(members.begin(), members.end()) : std::set<NodeId>());
   if (leads)

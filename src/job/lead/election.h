@@ -33,6 +33,7 @@ class Election {
   GeneratorLinks& links_;
   LeadMachine& machine_;
   Time free_since_;  ///< It has followed the catalog, with no better lead, from then on.
+  Time out_of_touch_at_;
   bool leads_ = false;
   bool holds_ = false;            ///< Invariant: only while it leads.
   Time failed_at_ = Time::min();  ///< When its lead last kept failing, or lost the catalog.

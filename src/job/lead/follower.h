@@ -32,6 +32,8 @@ class Follower {
 
   const KnownCounts& counts() const { return counts_; }
   std::optional<NodeId> holder() const;
+  /// When a lead that had a majority last visited it, or it began.
+  Time majority_at() const { return majority_at_; }
 
  private:
   void on_mail(NodeId from, ByteView mail);
@@ -53,6 +55,7 @@ class Follower {
   std::map<NodeId, Visit> waiting_;  ///< For those, or for the link that the reply takes.
   NodeId holder_ = 0;
   Time held_until_ = Time::min();
+  Time majority_at_ = loop_.now();
   NodeId asked_ = 0;
 };
 

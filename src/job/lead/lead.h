@@ -10,6 +10,8 @@ struct GeneratorState {
   uint64_t revision = 0;
   std::map<RunTag, std::shared_ptr<const PlannedRun>> runs;  ///< The active ones whose plans it has read.
   std::map<RunTag, Time> starts;                             ///< Of the running ones' clocks, once it knows.
+  /// When it last heard a lead that had a majority, or couldn't have told.
+  Time majority_at;
 };
 
 /// What one generator does for all jobs: it visits every generator, deals ranges of unlogged shots, sums the
@@ -20,7 +22,7 @@ struct GeneratorState {
 /// leads at once only waste work. One that can't act, for want of a majority or of some run's plan or because
 /// it keeps failing or stalling, no longer *holds* the generators: it turns no other lead away.
 ///
-/// Invariant: what it tells any node of a run is at most one count ahead of what a majority has. While the
+/// Invariant: what it tells any node of a run is at most one count ahead of what a quorum has. While the
 /// next count waits for that, the run is dealt nothing, and charged no time.
 class Lead {
  public:

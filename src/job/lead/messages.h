@@ -73,7 +73,8 @@ struct Visit {
   std::map<RunTag, Run> runs;  ///< Those whose plans it has.
   std::vector<RangeLease> leases;
   std::vector<NodeId> sought;  ///< Absent, while a run's end waits for replicas.
-  SG_FIELDS(lead, number, follower, holds, runs, leases, sought)
+  bool has_majority = true;
+  SG_FIELDS(lead, number, follower, holds, runs, leases, sought, has_majority)
 };
 
 struct VisitReply {

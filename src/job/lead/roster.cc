@@ -8,12 +8,18 @@
 
 namespace seamgrid {
 
-void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time now) {
+void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at, Time now) {
   if (catalog != catalog_) members_ = counting_members(catalog->members);
   catalog_ = std::move(catalog);
   std::erase_if(present_, [&](const auto& node) {
     return !members_.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
   });
+  majority_at_ = has_majority() ? now : std::max(majority_at_, majority_at);
+  makes_do_ = now >= majority_at_ + LeadPolicy::kAwaitMajority;
+}
+
+bool Roster::is_quorum(size_t nodes) const {
+  return nodes >= majority_of(members_.size()) || (makes_do_ && nodes >= LeadPolicy::kFewestGenerators);
 }
 
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
@@ -134,7 +140,9 @@ std::optional<std::string> Roster::failure_of_majority(RunTag run) const {
   size_t failed = 0;
   for (const NodeId node : present_ | std::views::keys) {
     const RunReport* const report = find(node, run);
-    if (report != nullptr && !report->failure.empty() && is_majority(++failed)) return report->failure;
+    if (report != nullptr && !report->failure.empty() &&
+        ++failed >= (makes_do_ ? present_.size() : majority_of(members_.size())))
+      return report->failure;
   }
   return std::nullopt;
 }

@@ -31,7 +31,7 @@ AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nod
                        AdvanceRun end) {
   // A stream that was deleted keeps the tally that was last seen. The others get their figures.
   const std::set<NodeId> answered = machine.gather(counts, nodes, run.tag);
-  if (end.to != RunState::kDone && answered.size() != nodes.size())
+  if (end.to != RunState::kDone)
     check_replicas_answered(machine.read_catalog(), run.tag, counts, answered, reached);
   const auto lacks_figures = [](const auto& stream) { return stream.second.cursor.rest.size() == 0; };
   if (end.to == RunState::kDone && std::ranges::any_of(counts.streams, lacks_figures))

@@ -15,7 +15,7 @@ class RunSteps {
   RunSteps(LeadMachine& machine, const Roster& roster, LedRuns& runs, Errands& errands)
       : machine_(machine), roster_(roster), runs_(runs), errands_(errands) {}
 
-  /// Only while a majority is present.
+  /// Only while a quorum is present.
   void step(const JobCatalog& catalog, Time now);
   /// Call it before an ended run leaves `runs`.
   void on_ended(const LedRun& run);

@@ -1,0 +1,22 @@
+# Jobs without a majority of the machines
+
+**Problem.** The loss of a large rack can take half of the machines, and leave the catalog and every stream their majorities. A job then never ended, since its lead needed most members.
+A simulated story showed it, and was changed to lose smaller racks. A model that wrote none of the code then showed it on real nodes.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Only let `status` say so | Done first. The job still hung. |
+| Save counts on a majority of etcd's voters | Voters change, so two such majorities needn't overlap. Clients don't know them either. |
+| Mark absent members in the catalog | It would serve `submit` too, but is a second kind of membership, which nodes must keep even while no job runs. |
+| Let a lead make do | Chosen. |
+
+A lead whose generator has followed the catalog for 15 s, and heard of no lead with a majority, acts with any three generators. It ends runs with those that are present, and saves results on most of them.
+Any tally is true, whoever has it, so no count can be wrong. Until then leads without a majority keep giving way, so the failure of a minority changes nothing.
+A first try counted the 15 s within one lead's spell, and never got there: such a spell lasts 3 s.
+
+**Cost.** What is counted and ended meanwhile is on a minority, until the others return and fetch it. If cut links keep a majority apart for that long, the same happens.
+`submit`, and `job show` or `fetch` of a running job, still need most nodes, and say so: what they confirm must outlast any minority.
+
+**Test.** `JobWaits.NotForHalfOfTheMachines*`, and the stories, which again lose any racks that leave three nodes.
