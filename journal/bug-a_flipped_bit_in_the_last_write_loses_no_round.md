@@ -7,18 +7,22 @@ stream went on from shot 10 of 210.
 
 **Cause:** A last frame with bad batches was dropped as torn, and the disk then counted as whole.
 
-**Fix:** A frame now carries 32 column sums. A sector that was never written changes most of them, whatever a reused segment held there, and a flipped bit
-changes one. If at most eight differ, the frame may have been synced. The streams that its trailer names then wait as
-[a copy's do](bug-an_old_copy_and_an_absent_peer_lose_no_round.md): for enough voters, for whole disks from all, or for `recover`. They aren't marked lost.
+**Fix:** Nobody is told of what only the last frame holds. A replica answers once the next frame is synced too, and the journal writes an empty one if need be.
+So a bad last frame was never relied on, whatever made it bad, and an earlier one is known to be damaged.
 
-**What failed:** Waiting after every bad last frame that has its trailer. Real tears look so too, and 11 of 600 seeds of `Simulation.KeepsEveryPromise`
-then didn't resume from a power loss with a minority gone for good. The 96 default seeds passed. At first any answer from all ended the wait, and a tester lost the rounds by starting the other holder empty.
+No test of the frame itself can do that. A power loss may leave any of its sectors as they were before, and so may a disk that loses a synced block.
 
-A tester then tore a batch of quiet rounds, whose sector of nearly all zeros changed few sums, and the stream waited. So in a frame with a blank sector only
-bits that were gained count as damage.
+**What failed:**
 
-**Tests:** `Misgivings.ABadBatchInTheLastWriteWaitsForItsOtherHolder` and `JournalFormat.TellsFlippedBitsFromSectorsThatWereLeftOut`.
+| Try | Result |
+|---|---|
+| Wait after every bad last frame that has its trailer | Real tears look so too. 11 of 600 seeds of `Simulation.KeepsEveryPromise` didn't resume from a power loss with a minority gone for good. |
+| Add 32 column sums, and wait if at most eight differ | It missed wider damage. A tester also tore a batch of quiet rounds, which changed few sums, and the stream waited. Excusing blank sectors then missed a cleared bit. |
 
-**Cost:** 72 bytes for each frame, and one more pass over it on the disk's thread. A tear can still wait, if a reused segment held nearly the same bytes there.
+Not built: a receipt that isn't synced before the answer. It would outlast a killed process, but not the power loss that it is for.
 
-**Left open:** Wider damage to the last write, or its loss, is just what a tear leaves. So is a bit that is cleared among quiet rounds.
+**Tests:** `Misgivings.ABadBatch*`, `SoDoesOneWhoseWholeFrameIsLost` and `TheJournalsLastFrameHoldsNothingThatWasAcknowledged`.
+
+**Cost:** Each acknowledgement, saved cursor and step of an opening takes one more sync. A journal that isn't busy writes up to twice as many frames, the new ones mostly of 4 KiB.
+
+**Left open:** Losing the last two frames or more, with nothing after them, is [a disk that went back](bug-old_disks_resume_unnoticed.md).

@@ -8,8 +8,9 @@ namespace seamgrid::roundlog {
 namespace {
 
 constexpr int kIncarnationBits = 20;
-/// About 3 s. A node may be heard and yet never answer, as with a full disk, or without the catalog.
-constexpr uint32_t kMostUnanswered = 20;
+/// A node may be heard and yet never answer, as with a full disk, or without the catalog. This is just over
+/// the 3 s after which it calls its own disk stuck.
+constexpr uint32_t kMostUnanswered = 22;
 /// About 10 s. The source may have gone back since it answered.
 constexpr uint32_t kRetriesPerRequestWhileCopying = 64;
 // A node that returns asks about its streams in turns, a retry apart, for up to 2 s. A busy peer takes long
@@ -22,9 +23,7 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
-bool is_copy(const Replica& replica) {
-  return replica.votes.misgiving == Misgiving::kCopy || replica.resumed_as_copy;
-}
+bool is_copy(const Replica& replica) { return replica.votes.is_copy || replica.resumed_as_copy; }
 
 /// Of two histories, the one with more committed entries goes on.
 bool outlasts(const Summary& one, const Summary& other) {
@@ -226,10 +225,8 @@ bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
 
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
   const size_t replicas = replica.votes.placement.replicas.size();
-  if (replica.votes.misgiving == Misgiving::kLastWrite) return found.whole < replicas;
   // Whoever puts back a majority means the stream to go on from there.
-  return replica.votes.misgiving == Misgiving::kCopy && found.whole < replicas &&
-         2 * found.copies <= replicas;
+  return replica.votes.is_copy && found.whole < replicas && 2 * found.copies <= replicas;
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -582,7 +579,7 @@ void Rejoin::advance(Replica& replica) {
   votes.resumption = resumption_after(replica, attempt);
   replica.resumed_as_copy =
       !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
-  votes.misgiving = Misgiving::kNone;
+  votes.is_copy = false;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

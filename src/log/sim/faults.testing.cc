@@ -180,8 +180,8 @@ void Faults::fail_reads(NodeId id, Duration span) {
   }
 }
 
-/// Flips a bit, or loses blocks. Damage to the last frame looks like a torn write, so it counts as an old
-/// disk that nobody has seen.
+/// Flips a bit, or loses blocks. To lose the last frame with another counts as an old disk that nobody has
+/// seen.
 void Faults::damage_frame(Platter& platter) {
   std::vector<PlacedFrame> frames = frames_before_last(platter, reach_ != Reach::kMinority);
   if (frames.empty()) return;

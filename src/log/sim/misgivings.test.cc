@@ -27,21 +27,20 @@ class Misgivings : public Scenario {
     nodes[2].start();
   }
 
-  /// The same, but a bit of those rounds flips on node 0.
-  void damage_last_write() {
+  /// The same, but all lose power at the acknowledgement, and node 0's disk is then damaged at those rounds.
+  void damage_last_batch(const std::function<void(Bytes& segment, size_t offset)>& damage) {
     nodes[2].crash();
+    nodes[0].disk->slowness = 10ms;  // So its answer is the last thing that happens.
     ASSERT_FALSE(producer->offer(7));
     ASSERT_TRUE(producer->reaches(State::kOpen));
     producer.reset();
     for (Node& node : nodes) node.crash();
-    // The journal ends with the batch's frame, as if no later write had been synced.
     const Location batch = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(7).location;
-    Bytes& segment = nodes[0].platter.at(batch.segment);
-    segment.resize((batch.offset / kDiskBlock + 1) * kDiskBlock);
-    segment[batch.offset] ^= 4;
+    damage(nodes[0].platter.at(batch.segment), batch.offset);
     world.run_for(100ms);
     for (const NodeId node : {0, 2}) nodes[node].start();
   }
+  static void flip_bit(Bytes& segment, size_t offset) { segment[offset] ^= 4; }
 
   void expect_to_wait_for_node_1() {
     EXPECT_EQ(reopen(), std::nullopt);
@@ -115,12 +114,27 @@ TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
 }
 
 TEST_F(Misgivings, ABadBatchInTheLastWriteWaitsForItsOtherHolder) {
-  damage_last_write();
+  damage_last_batch(flip_bit);
   expect_to_wait_for_node_1();
 }
 
+TEST_F(Misgivings, SoDoesOneWhoseWholeFrameIsLost) {
+  damage_last_batch([](Bytes& segment, size_t offset) {
+    std::fill_n(&segment[offset / kDiskBlock * kDiskBlock], kDiskBlock, 0);
+  });
+  expect_to_wait_for_node_1();
+}
+
+TEST_F(Misgivings, TheJournalsLastFrameHoldsNothingThatWasAcknowledged) {
+  damage_last_batch([&](Bytes& /*segment*/, size_t /*offset*/) {
+    auto& [number, last] = *nodes[0].platter.rbegin();
+    last.resize(find_frames(number, Blob(nullptr, last)).back().offset);
+  });
+  EXPECT_EQ(reopen(), 14);
+}
+
 TEST_F(Misgivings, ABadBatchBesideAnEmptyDiskWaitsForAnOperator) {
-  damage_last_write();
+  damage_last_batch(flip_bit);
   restart_with(1, {});
   EXPECT_EQ(reopen(), std::nullopt);
   EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});

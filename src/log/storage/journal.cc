@@ -17,9 +17,14 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
   for (const JournalSegment& segment : segments_) bytes_ += segment.bytes;
 }
 
+void Journal::begin_frame() {
+  if (open_->size() != 0) return;
+  if (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_) start_segment();
+  open_->begin();
+}
+
 Location Journal::add(const Record& record, const Blob& payload) {
-  if (open_->size() == 0 && (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
-    start_segment();
+  begin_frame();
   JournalSegment& segment = segments_.back();
   if (const auto* entry = std::get_if<EntryRecord>(&record)) {
     segment.entries.emplace_back(entry->stream, entry->mark.index - 1);
@@ -58,12 +63,14 @@ void Journal::write_repeat() {
 }
 
 void Journal::submit() {
-  if (is_writing() || open_->size() == 0) return;
+  if (is_writing() || (open_->size() == 0 && after_open_.empty())) return;
+  begin_frame();
   if (repeat_ == Repeat::kReady) return write_repeat();
   open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame,
                 segments_.back().bytes != 0 ? written_.get() : nullptr);
   std::swap(open_, written_);
   std::swap(after_open_, after_written_);
+  std::swap(after_next_, after_open_);
   open_->clear();
   writing_ = true;
 
@@ -96,10 +103,16 @@ void Journal::when_synced(uint64_t frame, std::function<void()> action) {
   (frame == open_frame() ? after_open_ : after_written_).push_back(std::move(action));
 }
 
+void Journal::when_followed(uint64_t frame, std::function<void()> action) {
+  if (frame < open_frame()) return when_synced(frame + 1, std::move(action));
+  SG_CHECK(frame == open_frame() && open_->size() != 0);
+  after_next_.push_back(std::move(action));
+}
+
 size_t Journal::unsynced_bytes() const {
   constexpr size_t kActionBytes = 256;
   return open_->size() + (writing_ ? written_->size() : 0) +
-         kActionBytes * (after_open_.size() + after_written_.size());
+         kActionBytes * (after_next_.size() + after_open_.size() + after_written_.size());
 }
 
 JournalSegment* Journal::oldest_segment() {

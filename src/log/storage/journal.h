@@ -44,10 +44,13 @@ class Journal {
   /// Adds to the open frame, and says where the payload will be. Records added between two calls of `submit`
   /// are saved all or none.
   Location add(const Record& record, const Blob& payload = {});
-  /// Starts to write the open frame, unless it is empty or the disk is busy.
+  /// Starts to write the open frame, unless nothing needs it or the disk is busy.
   void submit();
   /// At once if the frame is synced. Never if a write fails.
   void when_synced(uint64_t frame, std::function<void()> action);
+  /// Once the frame after it is synced too, which is written even if it has no record. Damage to the last
+  /// frame looks like a torn write, so nobody may be told of what only that one holds.
+  void when_followed(uint64_t frame, std::function<void()> action);
 
   uint64_t open_frame() const { return synced_frame_ + (writing_ ? 2 : 1); }
   uint64_t synced_frame() const { return synced_frame_; }
@@ -77,6 +80,7 @@ class Journal {
  private:
   enum class Repeat : uint8_t { kNone, kReady, kWriting };
 
+  void begin_frame();
   void start_segment();
   void prepare_repeat(const Frame& frame);
   void write_repeat();
@@ -95,6 +99,7 @@ class Journal {
   // The two buffers take turns.
   std::shared_ptr<FrameBuffer> open_ = std::make_shared<FrameBuffer>();
   std::shared_ptr<FrameBuffer> written_ = std::make_shared<FrameBuffer>();
+  std::vector<std::function<void()>> after_next_;  ///< The frame after the open one.
   std::vector<std::function<void()>> after_open_;
   std::vector<std::function<void()>> after_written_;
   std::optional<Frame> bare_frame_;  ///< Until the first segment starts.

@@ -1,6 +1,5 @@
 #include "log/storage/journal_format.h"
 
-#include <array>
 #include <bit>
 #include <cstring>
 #include <map>
@@ -40,17 +39,6 @@ struct FrameTrailer {
 
 using RecordSize = uint32_t;
 
-/// The sums of a frame's header and records, taken as rows of 64 bytes. Flipped bits change a few of them,
-/// and a sector that a torn write left out changes most.
-using ColumnSums = std::array<uint16_t, 32>;
-constexpr size_t kMostDamagedColumns = 8;
-
-/// Follows the records. Releases before 0.4.0 wrote none.
-struct FrameSums {
-  ColumnSums columns;
-  uint64_t checksum;  ///< Of those, seeded with the header's.
-};
-
 size_t padded(size_t size) { return (size + kDiskBlock - 1) / kDiskBlock * kDiskBlock; }
 
 template <class Plain>
@@ -58,44 +46,6 @@ Plain read_plain(ByteView bytes) {
   Plain value{};
   std::memcpy(&value, bytes.data(), sizeof(value));
   return value;
-}
-
-ColumnSums column_sums(ByteView bytes) {
-  ColumnSums sums{};
-  const auto add = [&](const uint8_t* from, size_t size) {
-    ColumnSums row{};
-    std::memcpy(row.data(), from, size);
-    std::ranges::transform(sums, row, sums.begin(), std::plus<uint16_t>());
-  };
-  for (; bytes.size() > sizeof(sums); bytes = bytes.subspan(sizeof(sums))) add(bytes.data(), sizeof(sums));
-  add(bytes.data(), bytes.size());
-  return sums;
-}
-
-bool has_blank_sector(ByteView bytes) {
-  constexpr std::array<uint8_t, 512> kBlank{};
-  for (; bytes.size() >= kBlank.size(); bytes = bytes.subspan(kBlank.size())) {
-    if (std::ranges::equal(bytes.first(kBlank.size()), kBlank)) return true;
-  }
-  return false;
-}
-
-/// For a frame that fails its checksum, and runs at least to its trailer.
-bool is_nearly_right(const FrameHeader& header, ByteView frame) {
-  const ByteView rest = frame.subspan(header.size);
-  if (rest.size() < sizeof(FrameSums)) return false;
-  const auto written = read_plain<FrameSums>(rest);
-  if (written.checksum != checksum(rest.first(sizeof(ColumnSums)), header.checksum)) return false;
-  const ColumnSums found = column_sums(frame.first(header.size));
-  // Quiet rounds are nearly all zeros, so a blank sector explains any few bits but those that were gained.
-  const bool may_lack_sector = has_blank_sector(frame.first(header.size));
-  size_t damaged = 0;
-  for (size_t column = 0; column < found.size(); ++column) {
-    const auto gain = static_cast<uint16_t>(found[column] - written.columns[column]);
-    if (may_lack_sector && std::popcount(gain) > 1) return false;
-    damaged += gain != 0 ? 1 : 0;
-  }
-  return damaged <= kMostDamagedColumns;
 }
 
 bool checks_out(const FrameHeader& header, uint64_t segment, ByteView frame) {
@@ -162,21 +112,22 @@ size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
   const auto condition =
       checks_out(header, segment, frame) ? Frame::Condition::kRestored : Frame::Condition::kBadPayloads;
   frames[offset] = {header.number, header.first_live, offset, Blob(std::move(frame)), condition, true};
-  frames[offset].is_nearly_right =
-      condition == Frame::Condition::kBadPayloads && is_nearly_right(header, bytes.subspan(offset));
   return offset;
 }
 
 }  // namespace
 
+void FrameBuffer::begin() { size_ = content_size_ = std::max(content_size_, sizeof(FrameHeader)); }
+
 size_t FrameBuffer::add(const Record& record, const Blob& payload) {
+  begin();
   const size_t start = records_.size();
   records_.resize(start + sizeof(RecordSize));
   pack(record, records_);
   const RecordSize size = records_.size() - start - sizeof(RecordSize);
   std::memcpy(&records_[start], &size, sizeof(size));
   if (payload.size() != 0) payloads_.push_back({records_.size(), payload});
-  const size_t payload_offset = std::max(content_size_, sizeof(FrameHeader)) + records_.size() - start;
+  const size_t payload_offset = content_size_ + records_.size() - start;
   size_ = content_size_ = payload_offset + payload.size();
   return payload_offset;
 }
@@ -189,8 +140,7 @@ void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live,
     earlier_ = previous->records_;
     earlier_.insert(earlier_.end(), previous->trailer_.begin(), previous->trailer_.end());
   }
-  size_ =
-      padded(content_size_ + sizeof(FrameSums) + earlier_.size() + records_.size() + sizeof(FrameTrailer));
+  size_ = padded(content_size_ + earlier_.size() + records_.size() + sizeof(FrameTrailer));
 }
 
 void FrameBuffer::lay_out(std::span<uint8_t> out) {
@@ -207,15 +157,9 @@ void FrameBuffer::lay_out(std::span<uint8_t> out) {
   put(ByteView(records_).subspan(done));
   header.checksum = checksum(out.first(content_size_).subspan(kChecksummedFrom), kJournalVersion + segment_);
   std::memcpy(out.data(), &header, sizeof(header));
-  FrameSums sums{column_sums(out.first(content_size_)), 0};
-  std::memcpy(at, &sums, sizeof(sums));
-  sums.checksum = checksum({at, sizeof(ColumnSums)}, header.checksum);
-  std::memcpy(at, &sums, sizeof(sums));
-  at += sizeof(sums);
 
   FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(records_.size()), size_, 0};
-  at = std::fill_n(
-      at, size_ - content_size_ - sizeof(sums) - earlier_.size() - records_.size() - sizeof(trailer), 0);
+  at = std::fill_n(at, size_ - content_size_ - earlier_.size() - records_.size() - sizeof(trailer), 0);
   put(earlier_);
   put(records_);
   std::memcpy(at, &trailer, sizeof(trailer));

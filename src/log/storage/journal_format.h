@@ -87,14 +87,14 @@ struct Frame {
   Blob bytes;               ///< The header and the records.
   Condition condition = Condition::kSound;
   bool has_trailer = false;  ///< A sound one, of its own or in the next frame.
-  /// Its payloads are bad in so few bytes that every sector may have been written.
-  bool is_nearly_right = false;
 };
 
 /// A frame that is being filled, or written. It only refers to its payloads, so that the disk's thread is the
 /// one to copy and hash them.
 class FrameBuffer {
  public:
+  /// Gives it a header, which is all that a frame needs.
+  void begin();
   /// Returns the payload's offset in the frame.
   size_t add(const Record& record, const Blob& payload);
   /// `previous` is the frame before it in the segment, if there is one, and has been through `lay_out`.
@@ -104,7 +104,7 @@ class FrameBuffer {
   /// Keeps the capacity.
   void clear();
 
-  /// 0 until it has a record.
+  /// 0 until it is begun, or has a record.
   size_t size() const { return size_; }
 
  private:

@@ -52,7 +52,6 @@ class Replayer {
     for (auto& [id, pieces] : streams_) {
       if (pieces.state) assemble(id, pieces);
     }
-    note_bad_last_frame();
     for (const uint64_t number : unneeded_) disk_.remove(number);
     return std::move(result_);
   }
@@ -63,29 +62,12 @@ class Replayer {
   /// A frame with bad payloads was synced only if the journal went on after it. A run that finds it torn
   /// starts a segment with the same frame number.
   std::vector<Frame> synced_frames(size_t at, const Blob& bytes) {
-    const uint64_t segment = numbers_[at];
-    std::vector<Frame> frames = find_frames(segment, bytes);
+    std::vector<Frame> frames = find_frames(numbers_[at], bytes);
     if (frames.empty() || frames.back().condition != Frame::Condition::kBadPayloads) return frames;
     std::vector<Frame> next;
     while (next.empty() && ++at < numbers_.size()) next = find_frames(numbers_[at], read_segment(at));
-    if (!next.empty() && next[0].offset == 0 && next[0].number == frames.back().number + 1) return frames;
-    dropped_[segment] = std::move(frames.back());
-    frames.pop_back();
+    if (next.empty() || next[0].offset != 0 || next[0].number != frames.back().number + 1) frames.pop_back();
     return frames;
-  }
-
-  /// Its segment stays, in case this run ends before it has saved what follows from it.
-  void note_bad_last_frame() {
-    for (const auto& [segment, frame] : dropped_) {
-      if (frame.number != next_frame_ || !frame.is_nearly_right) continue;
-      std::erase(unneeded_, segment);
-      for_each_record(frame, [&](const Record& record, size_t, size_t) {
-        if (const auto* entry = std::get_if<EntryRecord>(&record))
-          result_.in_bad_last_frame.insert(entry->stream);
-        if (const auto* state = std::get_if<StateRecord>(&record))
-          result_.in_bad_last_frame.insert(state->stream);
-      });
-    }
   }
 
   uint64_t first_live_frame() {
@@ -218,7 +200,6 @@ class Replayer {
   const std::vector<uint64_t> numbers_;
   std::set<uint64_t> damaged_;
   std::vector<uint64_t> unneeded_;
-  std::map<uint64_t, Frame> dropped_;  ///< For their batches, by segment.
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;

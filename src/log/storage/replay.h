@@ -19,8 +19,6 @@ struct Replayed {
   std::map<StreamId, Stranded> stranded;  ///< None is empty, and each is of a lost replica.
   /// A frame is missing that was once synced, as a later one shows. A torn last frame doesn't count.
   bool lost_frames = false;
-  /// Those with records in a last frame that was dropped for a few bad bytes. It may have been synced.
-  std::set<StreamId> in_bad_last_frame;
 };
 
 /// Reads all segments, and removes those that aren't needed. Throws `Error` for an unknown version, or if the

@@ -10,13 +10,6 @@
 
 namespace seamgrid::roundlog {
 
-/// Why a disk that seems whole may yet lack some of a replica's votes.
-enum class Misgiving : uint8_t {
-  kNone,
-  kLastWrite,  ///< It may have been damaged after it was synced.
-  kCopy,       ///< Of any age. See `Disk::copied_from`.
-};
-
 // So many of `Votes::committed_under` are kept. A replica that is away may need one from long ago.
 constexpr size_t kResumptionsRemembered = 8;
 constexpr size_t kResumptionsForTheAbsent = 128;
@@ -50,10 +43,10 @@ struct Votes {
   std::map<uint64_t, Index> committed_under;
   /// Set while `released` may be another history's. Only the rounds before this are discarded meanwhile.
   std::optional<Round> kept_from;
-  /// It lasts until the replica has won back its vote.
-  Misgiving misgiving = Misgiving::kNone;
+  /// Its files were copied, so it may be of any age. It lasts until the replica has won back its vote.
+  bool is_copy = false;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
-            resumption, gone_back, earlier_replicas, committed_under, kept_from, misgiving)
+            resumption, gone_back, earlier_replicas, committed_under, kept_from, is_copy)
 
   Votes without_claims() const {
     return {.placement = placement,
@@ -101,7 +94,7 @@ class Replica {
   Standing standing = Standing::kLost;
   /// The catalog has placed the stream elsewhere. Its summary then says that it is lost, so it has no say.
   bool is_left_out = false;
-  uint64_t last_frame = 0;      ///< What it says must wait until this frame is synced.
+  uint64_t last_frame = 0;      ///< What it says must wait until this frame is followed.
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;

@@ -32,11 +32,9 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       cache({id, index, replica.slot(index).entry().cost()});
     }
-    const Misgiving misgiving = node_.is_copy                             ? Misgiving::kCopy
-                                : replayed.in_bad_last_frame.contains(id) ? Misgiving::kLastWrite
-                                                                          : Misgiving::kNone;
-    replica.votes.misgiving = std::max(replica.votes.misgiving, misgiving);
-    if (replica.standing == Standing::kLost || misgiving != Misgiving::kNone) save_state(replica);
+    replica.last_frame = journal_.synced_frame();
+    replica.votes.is_copy |= node_.is_copy;
+    if (replica.standing == Standing::kLost || node_.is_copy) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
@@ -70,7 +68,7 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   index_.emplace(stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
-  if (node_.is_copy && standing != Standing::kVoter) replica.votes.misgiving = Misgiving::kCopy;
+  replica.votes.is_copy = node_.is_copy && standing != Standing::kVoter;
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);

@@ -73,9 +73,9 @@ class Store {
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
-  /// Runs `action` once all changes to the replica so far are on the disk.
+  /// Runs `action` once all changes to the replica so far are on the disk, where their loss would show.
   void when_saved(const Replica& replica, std::function<void()> action) {
-    journal_.when_synced(replica.last_frame, std::move(action));
+    journal_.when_followed(replica.last_frame, std::move(action));
   }
   /// Brings payloads into memory from this entry on, or marks them unreadable. `done` may find that the entry
   /// has gone.
