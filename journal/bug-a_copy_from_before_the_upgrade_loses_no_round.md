@@ -1,9 +1,15 @@
-# A backup from before the upgrade goes back unnoticed
+# A backup of an earlier release passed for the original
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to disks.
+**Found by:** a model that wrote none of the code, testing [the wait of copied disks](bug-an_old_copy_and_an_absent_peer_lose_no_round.md).
 
-It was put back beside a peer that had been away since. Of 20 acknowledged shots, 10 were left.
+**How it showed, and why:** A backup of 0.3.0 had no mark, and so counted as an original. The stream went on from shot 10 of 20.
 
-**Cause, as read.** An earlier release wrote no `journal/birth`, so nothing shows that it is a copy.
+**Fix:** [The last segment's times](bug-a_snapshot_that_is_copied_over_the_data_loses_no_round.md) show a copy by `cp -a`, `tar` or `rsync -a`, whichever release wrote it.
 
-**Test.** `tests/bugs/open/a_copy_from_before_the_upgrade_loses_no_round.py`.
+**Not chosen:** Taking every unmarked journal for a copy. The script's absent node has no mark either, so the two would pass for a restored majority. Without that excuse, every upgrade with a machine down would need `recover`.
+
+**Tests:** `CopyMarks.ShowACopyOfFilesThatWereNeverMarked`, and the script.
+
+**Cost:** None more.
+
+**Left open:** Such a backup that is put back without its times, as by `cp -r`.

@@ -8,7 +8,7 @@ with node 2 while node 1 was down. The stream went on from shot 10 of 20.
 **Cause:** Only a peer's stamp exposed an old disk, and node 2 had none that was later. The [proof](bug-old_disks_resume_unnoticed.md) that
 nothing else can holds for snapshots, but copied files aren't the same as the originals.
 
-**Fix:** Each start writes a new file that holds its own birth time. If the file is younger than it says, the journal was copied. Each replica
+**Fix:** A node [notices that its files were copied](bug-a_snapshot_that_is_copied_over_the_data_loses_no_round.md). Each replica
 saves that misgiving, and keeps it through restarts until it votes. It votes once enough other replicas do, or all have answered, or
 `recover` runs. It is never marked lost, so moving every directory to a new disk needs no operator.
 
@@ -17,10 +17,9 @@ only until a quorum votes. At first it did for its whole run, and a tester used 
 
 **Not chosen:** Inode numbers, since ext4 gives a removed file's to the next. The segments' own birth times, since `rsync` leaves unchanged files alone.
 
-**Tests:** `Misgivings.*` and `BirthMark.*`.
+**Tests:** `Misgivings.*` and `CopyMarks.*`.
 
 **Cost:** A node whose directory is copied while a peer is down waits for that peer or for `recover`, if the others are too few to vouch for its
 streams. That is so even if the copy is current.
 
-**Left open:** Snapshots, file systems without birth times, copies made by earlier releases' nodes, and a running node's copy that is written back
-in place with no start in between. Only the log heeds the mark, and etcd doesn't.
+**Left open:** Snapshots of whole disks. Only the log heeds the mark, and etcd doesn't.

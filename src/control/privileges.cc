@@ -64,7 +64,12 @@ void check_is_for_a_node(const Path& directory) {
 
 /// Copies that root has restored into the directory are root's.
 bool hand_over(const Path& directory, const Account& account) {
-  const auto give = [&](const Path& path) { return lchown(path.c_str(), account.user, account.group) == 0; };
+  const auto give = [&](const Path& path) {
+    // A needless change would make the journal look like a copy.
+    struct stat status {};
+    return (lstat(path.c_str(), &status) == 0 && status.st_uid == account.user) ||
+           lchown(path.c_str(), account.user, account.group) == 0;
+  };
   // Only the link that root has named is followed. Those inside may be the user's.
   return give(directory / ".") && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
 }

@@ -22,8 +22,11 @@ struct Location {
 /// Puts all of a write's bytes in the disk's own buffer. It may run on any thread.
 using Fill = std::function<void(std::span<uint8_t>)>;
 
-/// A file's, in seconds and nanoseconds.
-using Birth = std::optional<std::pair<int64_t, uint32_t>>;
+/// What the files show of where they come from. A snapshot of a whole disk shows nothing.
+struct Provenance {
+  uint64_t mark = 0;  ///< From `Disk::mark_as_original`, or 0 if they have none.
+  bool is_copy = false;
+};
 
 enum class ReadFrom : uint8_t {
   kAnywhere,
@@ -45,9 +48,8 @@ class Disk {
   virtual Blob read_now(const Location& location) = 0;
   /// Those so far. Their segments are kept, as by `keep_copy`.
   virtual std::vector<Location> bad_blocks() const { return {}; }
-  /// Set if the files are known to be copies, to when their originals were marked. A snapshot of a whole disk
-  /// is no copy.
-  virtual Birth copied_from() const { return {}; }
+  /// `last_segment` has the journal's last frame.
+  virtual Provenance provenance(uint64_t /*last_segment*/) const { return {}; }
   /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
   virtual void set_aside() = 0;
 
@@ -61,8 +63,9 @@ class Disk {
   virtual void keep_copy() {}
   /// Deletes all that this run has kept so.
   virtual void drop_copy() {}
-  /// Later runs won't take these files for copies, but will any copy of them.
-  virtual void mark_as_original(const std::function<void(Birth)>& /*on_marked*/) {}
+  /// Later runs won't take these files for copies, but will any copy of them. The mark is above `after`.
+  virtual void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t mark)>& /*on_marked*/) {
+  }
   /// Whether the writes to come will let segments be removed. Only then does a full disk use its reserve.
   virtual void set_freeing(bool /*is_freeing*/) {}
   /// Unfinished reads of it may return anything.

@@ -22,8 +22,10 @@ class SimulatedDisk final : public Disk {
   void write(const Location& location, Fill fill, std::function<void(std::string)> done) override;
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
-  Birth copied_from() const override { return was_copied ? Birth({1, 0}) : std::nullopt; }
-  void mark_as_original(const std::function<void(Birth)>& /*on_marked*/) override { was_copied = false; }
+  Provenance provenance(uint64_t /*last_segment*/) const override { return {.is_copy = was_copied}; }
+  void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t)>& /*on_marked*/) override {
+    was_copied = false;
+  }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
   void drop_copy() override { world_.count("copy of journal dropped"); }

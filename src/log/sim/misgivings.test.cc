@@ -1,5 +1,6 @@
 // Disks that seem whole and may not be, while the only other holder of some rounds is away.
 
+#include "base/setting.testing.h"
 #include "log/sim/scenario.testing.h"
 
 namespace seamgrid::roundlog::sim {
@@ -9,21 +10,21 @@ class Misgivings : public Scenario {
  protected:
   Misgivings() { EXPECT_TRUE(append(7) && levels()); }
 
-  void put_back(NodeId node, const Platter& copy) {
+  void put_back(NodeId node, const Platter& copy, bool shows = true) {
     nodes[node].crash();
-    nodes[node].disk_is_copy = true;
+    nodes[node].disk_is_copy = shows;
     restart_with(node, copy);
   }
 
   /// Nodes 0 and 1 acknowledge seven more rounds. Then node 0 is put back, and only node 2 is beside it.
-  void put_back_beside_absent_peer() {
+  void put_back_beside_absent_peer(bool shows = true) {
     nodes[2].crash();
     const Platter copy = nodes[0].platter;
     ASSERT_TRUE(append(7));
     producer.reset();
     nodes[1].crash();
     world.run_for(100ms);
-    put_back(0, copy);
+    put_back(0, copy, shows);
     nodes[2].start();
   }
 
@@ -59,6 +60,12 @@ class Misgivings : public Scenario {
 
 TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
   put_back_beside_absent_peer();
+  expect_to_wait_for_node_1();
+}
+
+/// A known issue: journal/bug-old_disks_resume_unnoticed.md.
+TEST_F(Misgivings, DISABLED_AWholeDiskThatIsRolledBackWaitsToo) {
+  put_back_beside_absent_peer(/*shows=*/setting("CONTROL", 0) != 0);
   expect_to_wait_for_node_1();
 }
 

@@ -12,7 +12,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/thread_rank.h"
-#include "log/storage/birth_mark.h"
+#include "log/storage/copy_marks.h"
 #include "log/storage/segment_files.h"
 
 namespace seamgrid::roundlog {
@@ -33,7 +33,7 @@ class FileDisk final : public Disk {
   FileDisk(Path directory, Post post, bool has_copies)
       : post_(std::move(post)),
         has_copies_(has_copies),
-        birth_mark_(directory / "birth"),
+        mark_(directory / "mark"),
         files_(std::move(directory), *closing_) {
     asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
@@ -69,12 +69,14 @@ class FileDisk final : public Disk {
 
   std::vector<Location> bad_blocks() const override { return bad_blocks_; }
 
-  Birth copied_from() const override { return original_of_birth_mark(birth_mark_); }
+  Provenance provenance(uint64_t last_segment) const override {
+    return read_provenance(mark_, files_.path_of(last_segment));
+  }
 
-  void mark_as_original(const std::function<void(Birth)>& on_marked) override {
-    asio::post(remover_, [this, on_marked] {
+  void mark_as_original(uint64_t after, const std::function<void(uint64_t)>& on_marked) override {
+    asio::post(remover_, [this, after, on_marked] {
       try {
-        finish(std::bind_front(on_marked, write_birth_mark(birth_mark_)));
+        finish(std::bind_front(on_marked, write_mark(mark_, after)));
       } catch (const Error& error) {
         spdlog::warn("{}", error.what());
       }
@@ -185,7 +187,7 @@ class FileDisk final : public Disk {
 
   const Post post_;
   const bool has_copies_;
-  const Path birth_mark_;
+  const Path mark_;
   std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   SegmentFiles files_;

@@ -54,6 +54,8 @@ class Journal {
 
   uint64_t open_frame() const { return synced_frame_ + (writing_ ? 2 : 1); }
   uint64_t synced_frame() const { return synced_frame_; }
+  /// 0 if the journal is empty.
+  uint64_t last_written_segment() const { return segments_.empty() ? 0 : segments_.back().number; }
   /// With an allowance for each waiting action.
   size_t unsynced_bytes() const;
   uint64_t bytes() const { return bytes_; }

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "base/slow_remover.h"
+#include "log/storage/copy_marks.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -215,6 +216,7 @@ void SegmentFiles::link_aside(const std::vector<uint64_t>& segments) const {
       const Path path = path_of(segment);
       if (link(path.c_str(), (aside_ / path.filename()).c_str()) != 0 && errno != EEXIST)
         throw_errno("can't link " + path.string());
+      if (const auto file = find(segment)) own_change(*file);
     }
     sync_directory(aside_);
     spdlog::warn("the journal as it was stays in {}, which you may delete", aside_.string());
@@ -227,6 +229,9 @@ void SegmentFiles::unlink_aside() const {
   std::error_code error;
   std::filesystem::remove_all(aside_, error);
   if (error) spdlog::warn("can't remove {}: {}", aside_.string(), error.message());
+  for (const uint64_t segment : numbers()) {
+    if (const auto file = find(segment)) own_change(*file);
+  }
 }
 
 std::shared_ptr<const Fd> SegmentFiles::release(uint64_t segment) {
@@ -296,6 +301,7 @@ void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& s
     despite_removals([&] {
       open_for_writing(location.segment, O_CREAT);
       open_for_reading(location.segment);
+      own_change(current_);  // A write does that too, but its sync doesn't save the times.
       sync_names(directory_);
     });
     stalls.step("a new segment");
@@ -340,6 +346,7 @@ void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
     write_at(copy, partial, 0, bytes.view());
     sync_data(copy, partial);
     persist(path, [&] { return rename(partial.c_str(), path.c_str()); });
+    own_change(copy);
     sync_names(directory_);
     if (segment == current_segment_) open_for_writing(segment, 0);
     open_for_reading(segment);

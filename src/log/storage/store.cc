@@ -16,12 +16,14 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       stranded_(std::move(replayed.stranded)),
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
-  if (const Birth original = disk.copied_from(); original && journal_.synced_frame() != 0) {
-    if (original < node_.marked) {
-      throw Error(
-          "a backup was put back over this data directory, and later files are still there. Empty the "
-          "directory, and put the backup back again");
-    }
+  const Provenance files =
+      journal_.last_written_segment() != 0 ? disk.provenance(journal_.last_written_segment()) : Provenance{};
+  if (files.mark != 0 && files.mark < node_.marked) {
+    throw Error(
+        "a backup was put back over this data directory, and later files are still there. Empty the "
+        "directory, and put the backup back again");
+  }
+  if (files.is_copy || files.mark < node_.marked) {
     spdlog::info(
         "the journal's files are copies, so its streams wait until their other replicas can confirm them");
     node_.is_copy = true;
@@ -50,8 +52,9 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     distrust();
   }
   if (node_.is_copy) save_node();
-  journal_.when_synced(node_.is_copy ? journal_.open_frame() : 0, [this] {
-    disk_.mark_as_original([this](const Birth& birth) { node_.marked = birth; });  // The next stamp saves it.
+  journal_.when_synced(node_.is_copy ? journal_.open_frame() : 0, [this, last = std::max(files.mark,
+                                                                                         node_.marked)] {
+    disk_.mark_as_original(last, [this](uint64_t mark) { node_.marked = mark; });  // The next stamp saves it.
   });
 }
 
