@@ -68,7 +68,8 @@ def test_a_node_with_a_bad_block_starts_and_becomes_whole(cluster: Cluster, plac
         check_stored(cluster)
 
 
-def test_a_full_journal_frees_what_is_deleted(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("has_rival", [False, True])
+def test_a_full_journal_frees_what_is_deleted(make_cluster: Callable[..., Cluster], has_rival: bool) -> None:
     cluster = make_cluster(1)
     cluster.down()
     data = cluster.directory / "node0"
@@ -97,7 +98,14 @@ def test_a_full_journal_frees_what_is_deleted(make_cluster: Callable[..., Cluste
                 return segments_size() > size // 2 and cluster.node(0)["state"] == "failing"
 
         wait_until(fills_disk, 600)
+        first = min(data.glob("journal/*.segment"))
+        if has_rival:  # Another program takes all the room that is given back.
+            (data / "no_size").write_text("0")
+            (data / "no_size").rename(data / "disk_size")
         client.delete_stream("hog")
+        if has_rival:
+            wait_until(lambda: not first.exists(), 60)
+            (data / "disk_size").write_text(str(size))
         wait_until(lambda: segments_size() < size // 2 and all_serve(cluster), 60)
         store(cluster)
         check_stored(cluster)

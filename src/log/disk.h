@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/fields.h"
 #include "base/file.h"
 
 namespace seamgrid::roundlog {
@@ -16,6 +17,7 @@ struct Location {
   uint64_t segment = 0;
   uint32_t offset = 0;
   uint32_t size = 0;
+  SG_FIELDS(segment, offset, size)
   bool operator==(const Location&) const = default;
 };
 

@@ -71,8 +71,8 @@ struct ServiceOptions {
   uint64_t run = 0;  ///< Random, and so different for each run of a node.
   /// A shot whose writer has been silent for this long is sealed. A live writer speaks every second.
   Duration seal_after = std::chrono::seconds(60);
-  size_t cache_bytes = size_t{256} << 20;  ///< Of recent entries, which are read without the disk.
-  size_t segment_bytes = size_t{64} << 20;
+  size_t cache_bytes = size_t{256} << 20;   ///< Of recent entries, which are read without the disk.
+  size_t segment_bytes = size_t{60} << 20;  ///< So with its last frame, a segment fits a file of the reserve.
   size_t unsynced_bytes = size_t{64} << 20;  ///< With more than this waiting for the disk, it refuses.
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
   /// The calendar's time. It only helps to tell which of two runs from copies of one disk came later.

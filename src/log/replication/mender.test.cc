@@ -130,5 +130,39 @@ TEST_F(LoneReplica, ABatchWithNoGoodCopyIsNamedAndPinsNoSegments) {
   EXPECT_EQ(view(0).committed.round, 280U);
 }
 
+struct BadSpot : Scenario {
+  BadSpot() : Scenario(1, {0}) {}
+
+  /// Fills over twenty segments with what nobody needs.
+  void churn() {
+    for (int pass = 0; pass < 4; ++pass) {
+      const StreamId other = cluster.create_stream({0});
+      Producer filler(cluster, other);
+      ASSERT_TRUE(filler.reaches(State::kOpen));
+      for (int i = 0; i < 40; ++i) ASSERT_TRUE(!filler.offer(7, 8000) && filler.reaches(State::kOpen));
+      cluster.delete_stream(other);
+      world.run_for(5s);
+    }
+  }
+};
+
+TEST_F(BadSpot, PinsOnlyItsOwnSegmentAndLosesNothingIfItPasses) {
+  ASSERT_TRUE(!producer->offer(7, 20'000) && append(0));
+  const Location spot = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(0).location;
+  for (int run = 0; run < 2; ++run) {
+    nodes[0].disk->bad_spot = spot;
+    churn();
+    EXPECT_LT(nodes[0].platter.size(), 8U);
+    ASSERT_TRUE(nodes[0].platter.contains(spot.segment));
+    restart(0);
+  }
+  EXPECT_TRUE(levels());
+  churn();
+  EXPECT_FALSE(nodes[0].platter.contains(spot.segment));
+  restart(0);
+  EXPECT_TRUE(levels());
+  EXPECT_EQ(view(0).committed.round, 7U);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

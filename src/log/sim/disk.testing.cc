@@ -60,7 +60,7 @@ void SimulatedDisk::read(std::vector<Location> locations, ReadFrom /*source*/,
   std::vector<Blob> payloads;
   payloads.reserve(locations.size());
   for (const Location& location : locations) {
-    Blob& payload = payloads.emplace_back(read_now(location));
+    Blob& payload = payloads.emplace_back(location == bad_spot ? Blob() : read_now(location));
     if (world_.now() >= unreadable_until || payload.size() == 0) continue;
     world_.count("read error");
     payload = world_.chance(0.7) ? Blob() : with_flipped_bit(world_, payload);

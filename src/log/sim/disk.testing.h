@@ -36,8 +36,9 @@ class SimulatedDisk final : public Disk {
   bool is_idle() const { return unsynced_.empty(); }
 
   Time stalled_until;
-  Time unreadable_until;  ///< Reads fail, or give wrong bytes.
-  Duration slowness{};    ///< Added to each write.
+  Time unreadable_until;             ///< Reads fail, or give wrong bytes.
+  std::optional<Location> bad_spot;  ///< Reads of it fail.
+  Duration slowness{};               ///< Added to each write.
   bool was_copied = false;
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.

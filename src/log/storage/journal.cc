@@ -121,9 +121,12 @@ JournalSegment* Journal::oldest_segment() {
 
 void Journal::retire_oldest_segment() {
   SG_CHECK(oldest_segment() != nullptr && open_->size() != 0);
-  when_synced(open_frame(), [this, number = segments_.front().number] { disk_.remove(number); });
   bytes_ -= segments_.front().bytes;
   segments_.pop_front();
+}
+
+void Journal::remove_retired(uint64_t segment) {
+  when_synced(open_frame(), [this, segment] { disk_.remove(segment); });
 }
 
 }  // namespace seamgrid::roundlog

@@ -74,8 +74,10 @@ class Journal {
 
   /// Null while that segment is still being written.
   JournalSegment* oldest_segment();
-  /// Removes it once the open frame, which must have a record, is synced.
+  /// The open frame, which must have a record, says that its frames are no longer needed.
   void retire_oldest_segment();
+  /// Removes such a segment once the open frame is synced.
+  void remove_retired(uint64_t segment);
   /// See `Disk::set_freeing`.
   void set_freeing(bool is_freeing) { disk_.set_freeing(is_freeing); }
 

@@ -89,6 +89,24 @@ TEST_F(JournalTest, AFastStreamPushesNoSlowOneOutOfMemory) {
   EXPECT_FALSE(store.find(2)->slot(30).payload);
 }
 
+TEST_F(JournalTest, RefusesTheFilesOfTwoJournalsAndRemovesNone) {
+  for (int i = 0; i < 4; ++i) append(1);
+  for (uint64_t run = 1; run <= 8; ++run) {  // Its segment's number may be lower or higher.
+    sim::Platter mixed;
+    sim::SimulatedDisk other_disk(world, mixed, [](const auto& action) { action(); });
+    const ServiceOptions other_options{.run = run};
+    Store other(other_options, other_disk, {[] {}, {}});
+    for (int frame = 0; frame < 2; ++frame) {
+      other.save_node();
+      other.flush();
+      world.run_for(100ms);
+    }
+    mixed.insert(platter.begin(), platter.end());
+    EXPECT_THAT([&] { replay_journal(other_disk); }, ThrowsMessage<Error>(HasSubstr("Empty the directory")));
+    EXPECT_EQ(mixed.size(), 2U);
+  }
+}
+
 TEST_F(JournalTest, TellsATornTailFromALostFrame) {
   for (int i = 0; i < 4; ++i) append(1);
   const sim::Platter whole = platter;

@@ -134,6 +134,7 @@ size_t FrameBuffer::add(const Record& record, const Blob& payload) {
 
 void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live,
                          const FrameBuffer* previous) {
+  begin();
   std::tie(segment_, number_, first_live_) = std::tie(segment, number, first_live);
   if (previous != nullptr) {
     SG_CHECK(!previous->trailer_.empty());

@@ -37,7 +37,8 @@ struct StateRecord {
   Mark end;
   Blob label;
   ModelRuns model_runs;
-  SG_FIELDS(stream, votes, lost, start, commit, end, label, model_runs)
+  std::map<Index, Location> left_behind;  ///< Those entries' own records have no payload.
+  SG_FIELDS(stream, votes, lost, start, commit, end, label, model_runs, left_behind)
 };
 
 struct DropRecord {

@@ -11,6 +11,12 @@ constexpr int kStatesInOneStep = 128;
 
 }  // namespace
 
+Reclaimer::Reclaimer(const ServiceOptions& options, Store& store) : options_(options), store_(store) {
+  for (const auto& [id, replica] : store.replicas()) {
+    for (const auto& [index, location] : replica.left_behind) kept_.insert(location.segment);
+  }
+}
+
 void Reclaimer::step() {
   Journal& journal = store_.journal();
   const uint64_t allowed = 2 * store_.held_bytes() + kSpareSegments * options_.segment_bytes +
@@ -24,7 +30,19 @@ void Reclaimer::step() {
   next_state_ = 0;
   store_.save_node();
   last_retiring_frame_ = journal.open_frame();
+  kept_.insert(segment->number);
   journal.retire_oldest_segment();
+  remove_unneeded();
+}
+
+void Reclaimer::remove_unneeded() {
+  std::set<uint64_t> unneeded = std::exchange(kept_, {});
+  for (const auto& [id, replica] : store_.replicas()) {
+    for (const auto& [index, location] : replica.left_behind) {
+      if (replica.is_left_behind(index)) kept_.insert(unneeded.extract(location.segment));
+    }
+  }
+  for (const uint64_t number : unneeded) store_.journal().remove_retired(number);
 }
 
 bool Reclaimer::move_entries(JournalSegment& segment) {
@@ -33,7 +51,7 @@ bool Reclaimer::move_entries(JournalSegment& segment) {
     const auto [stream, index] = segment.entries.front();
     Replica* replica = store_.find(stream);
     const Slot* slot = replica != nullptr ? replica->find(index) : nullptr;
-    if (slot != nullptr && slot->location.segment == segment.number) {
+    if (slot != nullptr && (slot->location.segment == segment.number || replica->is_left_behind(index))) {
       if (store_.journal().unsynced_bytes() >= stop_at || !move_entry(*replica, index)) return false;
     }
     segment.entries.pop_front();
@@ -55,6 +73,10 @@ bool Reclaimer::move_entry(Replica& replica, Index index) {
   std::optional<Blob> bytes = replica.slot(index).payload;
   if (const auto bad = replica.unreadable.find(index); bad != replica.unreadable.end()) {
     bytes = bad->second.garbled;  // Or one batch with no good copy would keep every later segment.
+    if (!bytes && (bad->second.lasts() || replica.is_left_behind(index))) {
+      store_.leave_behind(replica, index);  // The disk may yet give it back.
+      return true;
+    }
   } else if (!bytes) {
     loading_ = true;
     store_.load(replica, index, [this] { loading_ = false; });

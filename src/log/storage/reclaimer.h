@@ -9,7 +9,7 @@ namespace seamgrid::roundlog {
 /// Damaged segments go in the same way.
 class Reclaimer {
  public:
-  Reclaimer(const ServiceOptions& options, Store& store) : options_(options), store_(store) {}
+  Reclaimer(const ServiceOptions& options, Store& store);
 
   /// Does a bounded amount of work. Call it whenever the disk has finished something, and on each tick.
   void step();
@@ -24,11 +24,15 @@ class Reclaimer {
   /// False if the entry must wait, for the disk or for a good copy.
   bool move_entry(Replica& replica, Index index);
 
+  /// Removes the files of retired segments in which nothing is left behind.
+  void remove_unneeded();
+
   const ServiceOptions& options_;
   Store& store_;
   bool loading_ = false;
   StreamId next_state_ = 0;  ///< Invariant: no replica before this needs the oldest segment.
   uint64_t last_retiring_frame_ = 0;
+  std::set<uint64_t> kept_;  ///< Retired segments whose files stay.
 };
 
 }  // namespace seamgrid::roundlog

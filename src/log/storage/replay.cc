@@ -19,7 +19,11 @@ struct Pieces {
   uint64_t state_segment = 0;
   std::map<Index, Piece> slots;
 
-  void add(const EntryRecord& entry, const Location& location) {
+  void add(const EntryRecord& entry, Location location) {
+    if (const auto same = slots.find(entry.mark.index - 1); location.size == 0 && same != slots.end() &&
+                                                            same->second.slot.hash == entry.mark.hash &&
+                                                            same->second.slot.location.size != 0)
+      location = same->second.slot.location;  // It was left behind, and no state may have said so yet.
     const Index commit = entry.mark.index - std::min(entry.uncommitted, entry.mark.index);
     slots[entry.mark.index - 1] = {
         {.extent = entry.extent, .closes = entry.closes, .hash = entry.mark.hash, .location = location},
@@ -51,6 +55,9 @@ class Replayer {
     result_.lost_frames = last_gap_ > result_.node.damage_known_until;
     for (auto& [id, pieces] : streams_) {
       if (pieces.state) assemble(id, pieces);
+    }
+    for (const auto& [id, replica] : result_.replicas) {
+      for (const auto& [index, location] : replica.left_behind) std::erase(unneeded_, location.segment);
     }
     for (const uint64_t number : unneeded_) disk_.remove(number);
     return std::move(result_);
@@ -84,6 +91,8 @@ class Replayer {
     const Blob bytes = read_segment(at);
     JournalSegment segment{.number = number, .bytes = bytes.size()};
     for (const Frame& frame : synced_frames(at, bytes)) {
+      // One journal's frames are in order, and only a bare one comes twice.
+      if (frame.number < std::exchange(last_found_, frame.number)) throw_mixed_journals();
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
@@ -142,6 +151,12 @@ class Replayer {
     replica.model_runs = state.model_runs;
     replica.standing = state.lost ? Standing::kLost : Standing::kRestarted;
     replica.state_segment = pieces.state_segment;
+    for (const auto& [index, location] : state.left_behind) {
+      const auto piece = pieces.slots.find(index);
+      if (piece == pieces.slots.end() || !std::ranges::binary_search(numbers_, location.segment)) continue;
+      if (Location& found = piece->second.slot.location; found.size == 0 || found == location)
+        replica.left_behind[index] = found = location;
+    }
     // With a frame missing, an entry may be one that the frame replaced; only its running hash can tell.
     Index commit = last_gap_ == 0 ? state.commit : 0;
     for (auto at = pieces.slots.find(replica.end()); at != pieces.slots.end() && at->first == replica.end();
@@ -203,11 +218,18 @@ class Replayer {
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;
+  uint64_t last_found_ = 0;                    ///< Needed or not.
   std::pair<uint64_t, size_t> last_frame_at_;  ///< Its segment and offset.
   uint64_t last_gap_ = 0;                      ///< The frame after the last that is missing, or 0.
 };
 
 }  // namespace
+
+void throw_mixed_journals() {
+  throw Error(
+      "a backup was put back over this data directory, and later files are still there. Empty the "
+      "directory, and put the backup back again");
+}
 
 Replayed replay_journal(Disk& disk) { return Replayer(disk).run(); }
 

@@ -21,8 +21,9 @@ struct Replayed {
   bool lost_frames = false;
 };
 
-/// Reads all segments, and removes those that aren't needed. Throws `Error` for an unknown version, or if the
-/// disk can't be read.
+/// Reads all segments, and removes those that aren't needed. Throws `Error` for an unknown version, for the
+/// files of two journals, or if the disk can't be read.
 Replayed replay_journal(Disk& disk);
+[[noreturn]] void throw_mixed_journals();
 
 }  // namespace seamgrid::roundlog

@@ -23,6 +23,12 @@ Checkpoint Replica::checkpoint_at(Index index) const {
   return {{index, last.hash}, last.extent, last.closes};
 }
 
+bool Replica::is_left_behind(Index index) const {
+  const auto found = left_behind.find(index);
+  return found != left_behind.end() && index >= first() && index < end() &&
+         slot(index).location == found->second;
+}
+
 bool Replica::contradicts(const Summary& other) const {
   return contradicts(other.commit) ||
          (other.commit.index < first() && other.commit_round > start_.position().round) ||

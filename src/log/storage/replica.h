@@ -14,6 +14,10 @@ namespace seamgrid::roundlog {
 constexpr size_t kResumptionsRemembered = 8;
 constexpr size_t kResumptionsForTheAbsent = 128;
 
+/// The owners of a history that displaces another leap so many generations. One that is left half as far
+/// behind is disowned.
+constexpr uint32_t kGenerationLeap = uint32_t{1} << 20;
+
 /// What a replica has promised and learned, apart from its entries.
 struct Votes {
   Placement placement;
@@ -45,8 +49,12 @@ struct Votes {
   std::optional<Round> kept_from;
   /// Its files were copied, so it may be of any age. It lasts until the replica has won back its vote.
   bool is_copy = false;
+  // The `resumption` at the last opening by a producer, and by a consumer, that this replica took part in.
+  uint64_t opened_under = 0;
+  uint64_t claimed_under = 0;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
-            resumption, gone_back, earlier_replicas, committed_under, kept_from, is_copy)
+            resumption, gone_back, earlier_replicas, committed_under, kept_from, is_copy, opened_under,
+            claimed_under)
 
   Votes without_claims() const {
     return {.placement = placement,
@@ -76,6 +84,8 @@ struct Slot {
 
 /// A committed entry whose payload the disk didn't give back.
 struct Unreadable {
+  bool lasts() const { return failures >= 40; }
+
   uint32_t failures = 0;
   /// What the disk gives, once it has been read wrong so often that it must be wrong there.
   std::optional<Blob> garbled;
@@ -111,6 +121,8 @@ class Replica {
   std::pair<Index, Time> peers_commit;
   /// Invariant: each is from `first` to before `commit`, and has no payload in memory.
   std::map<Index, Unreadable> unreadable;
+  /// Payloads that couldn't be read when their segment left the journal. Its file stays for them.
+  std::map<Index, Location> left_behind;
 
   const Checkpoint& start() const { return start_; }
   Index first() const { return start_.mark.index; }
@@ -122,6 +134,8 @@ class Replica {
   /// Null unless the entry is here.
   Slot* find(Index index) { return index >= first() && index < end() ? &slots_[index - first()] : nullptr; }
   const Slot& slot(Index index) const { return slots_[index - first()]; }
+  /// Whether it is in `left_behind`, and has been neither dropped nor written again since.
+  bool is_left_behind(Index index) const;
   // These take an index from `first` to `end`, both included.
   Mark mark_at(Index index) const {
     if (index == end()) return end_.mark;

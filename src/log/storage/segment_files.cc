@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstring>
 #include <thread>
@@ -23,12 +25,18 @@ constexpr auto kRemovalRetry = std::chrono::milliseconds(5);
 constexpr int kSpareFiles = 2;
 /// A sync is much cheaper when the file's size doesn't change.
 constexpr size_t kReserveAhead = size_t{4} << 20;
-/// Freeing a segment takes one more write, behind all that waits for the disk. These files keep room for
-/// that.
-constexpr int kReserveFiles = 2;
-constexpr off_t kReserveFileBytes = off_t{64} << 20;
+/// Before a segment is freed, all that waits for the disk joins the current one, and what is still wanted may
+/// fill another. These files keep room for the two.
+constexpr std::array kReserveFileBytes{off_t{128} << 20, off_t{64} << 20};
+constexpr int kReserveFiles = kReserveFileBytes.size();
 /// A shorter journal has nothing to free.
 constexpr off_t kBytesForReserve = off_t{128} << 20;
+
+bool is_full(int error) { return error == ENOSPC || error == EDQUOT; }
+
+void report_full(const Path& path) {
+  spdlog::error("the disk of {} is full; waiting for room", path.string());
+}
 
 void sync_data(const Fd& file, const Path& path) {
   if (fdatasync(file.get()) != 0) throw_errno("can't sync " + path.string());
@@ -46,6 +54,13 @@ bool is_removed(const Fd& file, const Path& path) {
   if (statx(file.get(), "", AT_EMPTY_PATH, STATX_NLINK, &status) != 0)
     throw_errno("can't examine " + path.string());
   return status.stx_nlink == 0;
+}
+
+Blob read_start(const Fd& file, const Path& path, size_t size) {
+  int error = 0;
+  Blob bytes = read_at(file, {.size = static_cast<uint32_t>(size)}, error);
+  if (error != 0) throw Error("can't read {} to write it again: {}", path.string(), std::strerror(error));
+  return bytes;
 }
 
 /// Where a link leads, whether or not anything is there.
@@ -89,13 +104,13 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
     if (result >= 0) return result;
     if (errno == EINTR) continue;
     if (errno == ENOENT && !closing_) throw Removed("can't write {}: it has been removed", path.string());
-    const bool is_full = errno == ENOSPC || errno == EDQUOT;
-    if ((!is_full && errno != EMFILE && errno != ENFILE) || closing_)
+    const bool lacks_room = is_full(errno);
+    if ((!lacks_room && errno != EMFILE && errno != ENFILE) || closing_)
       throw_errno("can't write " + path.string());
-    if (is_full && give_up_room()) continue;
+    if (lacks_room && give_up_room()) continue;
     if (!std::exchange(warned, true)) {
-      is_full ? spdlog::error("the disk of {} is full; waiting for room", path.string())
-              : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
+      lacks_room ? report_full(path)
+                 : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
     }
     std::this_thread::sleep_for(kShortageRetry);
   }
@@ -168,8 +183,7 @@ void SegmentFiles::fill_reserve() {
       bool is_skipped = false;
       const Fd file = open_or_wait(path, O_WRONLY | O_CREAT);
       persist(path, [&] {
-        if (fallocate(file.get(), 0, 0, kReserveFileBytes) == 0 || (errno != ENOSPC && errno != EDQUOT))
-          return 0;
+        if (fallocate(file.get(), 0, 0, kReserveFileBytes.at(part)) == 0 || !is_full(errno)) return 0;
         is_skipped = is_freeing_;
         return is_skipped ? 0 : -1;
       });
@@ -307,8 +321,19 @@ void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& s
     stalls.step("a new segment");
   }
   if (size_t{location.offset} + location.size > reserved_) {
-    reserved_ = kReserveAhead + location.offset + location.size;
-    fallocate(current_.get(), 0, location.offset, static_cast<off_t>(reserved_ - location.offset));
+    const auto allocate = [&](size_t size) {
+      const bool fits =
+          fallocate(current_.get(), 0, location.offset, static_cast<off_t>(size)) == 0 || !is_full(errno);
+      if (fits) reserved_ = location.offset + size;
+      return fits;
+    };
+    for (bool warned = false;
+         !allocate(kReserveAhead + location.size) && !allocate(location.size) && !closing_;) {
+      if (is_freeing_ && move_into_reserve(location)) break;
+      if (give_up_room()) continue;
+      if (!std::exchange(warned, true)) report_full(path);
+      std::this_thread::sleep_for(kShortageRetry);
+    }
     stalls.step("allocating");
   }
   if (location.size <= kStagingBytes) {
@@ -336,21 +361,36 @@ void SegmentFiles::put_back_removed() {
 void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
   const Path path = path_of(segment);
   spdlog::warn("something removed {}, which this node needs; writing it again", path.string());
-  const auto size = static_cast<uint32_t>(status_of(removed, path).st_size);
-  int error = 0;
-  const Blob bytes = read_at(removed, {segment, 0, size}, error);
-  if (error != 0) throw Error("can't read {}, which was removed: {}", path.string(), std::strerror(error));
-  despite_removals([&] {
-    const Path partial = directory_ / "partial";
-    const Fd copy = open_or_wait(partial, O_WRONLY | O_CREAT | O_TRUNC);
-    write_at(copy, partial, 0, bytes.view());
-    sync_data(copy, partial);
-    persist(path, [&] { return rename(partial.c_str(), path.c_str()); });
-    own_change(copy);
-    sync_names(directory_);
-    if (segment == current_segment_) open_for_writing(segment, 0);
-    open_for_reading(segment);
+  const Blob bytes = read_start(removed, path, status_of(removed, path).st_size);
+  despite_removals([&] { replace(segment, bytes, directory_ / "partial", O_CREAT | O_TRUNC); });
+}
+
+/// Room that it gave back might go to another program, so the segment goes to the room instead.
+bool SegmentFiles::move_into_reserve(const Location& next) {
+  std::vector<Path> rooms;
+  for (int spare = 0; spare < kSpareFiles; ++spare) rooms.push_back(path_of_spare(spare));
+  for (int part = 0; part < kReserveFiles; ++part) rooms.push_back(path_of_reserve(part));
+  const auto room = std::ranges::find_if(rooms, [&](const Path& path) {
+    std::error_code is_missing;
+    return std::filesystem::file_size(path, is_missing) >= size_t{next.offset} + next.size && !is_missing;
   });
+  if (room == rooms.end()) return false;
+  lacks_reserve_ = true;
+  const Blob bytes = read_start(*find(next.segment), current_path_, next.offset);
+  despite_removals([&] { replace(next.segment, bytes, *room, O_CREAT); });
+  return true;
+}
+
+void SegmentFiles::replace(uint64_t segment, const Blob& bytes, const Path& draft, int flags) {
+  const Path path = path_of(segment);
+  const Fd copy = open_or_wait(draft, O_WRONLY | flags);
+  write_at(copy, draft, 0, bytes.view());
+  sync_data(copy, draft);
+  persist(path, [&] { return rename(draft.c_str(), path.c_str()); });
+  own_change(copy);
+  sync_names(directory_);
+  if (segment == current_segment_) open_for_writing(segment, 0);
+  open_for_reading(segment);
 }
 
 }  // namespace seamgrid::roundlog

@@ -63,6 +63,10 @@ class SegmentFiles {
   void write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes);
   void write_staged(const Fd& file, const Path& path, size_t offset, size_t size);
   void put_back(uint64_t segment, const Fd& removed);
+  /// For the current segment's `next` write. False if no spare or part of the reserve is large enough.
+  bool move_into_reserve(const Location& next);
+  /// Writes the segment's bytes into `draft`, which takes its place.
+  void replace(uint64_t segment, const Blob& bytes, const Path& draft, int flags);
 
   const Path directory_;
   const Path aside_;

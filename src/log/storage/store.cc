@@ -18,11 +18,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       last_vote_frame_(journal_.synced_frame()) {
   const Provenance files =
       journal_.last_written_segment() != 0 ? disk.provenance(journal_.last_written_segment()) : Provenance{};
-  if (files.mark != 0 && files.mark < node_.marked) {
-    throw Error(
-        "a backup was put back over this data directory, and later files are still there. Empty the "
-        "directory, and put the backup back again");
-  }
+  if (files.mark != 0 && files.mark < node_.marked) throw_mixed_journals();
   if (files.is_copy || files.mark < node_.marked) {
     spdlog::info(
         "the journal's files are copies, so its streams wait until their other replicas can confirm them");
@@ -51,6 +47,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     }
     distrust();
   }
+  may_be_restoring_ = node_.is_copy;
   if (node_.is_copy) save_node();
   journal_.when_synced(node_.is_copy ? journal_.open_frame() : 0, [this, last = std::max(files.mark,
                                                                                          node_.marked)] {
@@ -72,6 +69,7 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
   replica.votes.is_copy = node_.is_copy && standing != Standing::kVoter;
+  replica.resumed_as_copy = may_be_restoring_ && standing == Standing::kVoter;
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);
@@ -116,9 +114,10 @@ Location Store::add(Replica& replica, const Record& record, const Blob& payload)
 }
 
 void Store::save_state(Replica& replica) {
-  StateRecord record{replica.id,      replica.votes,     replica.standing == Standing::kLost,
-                     replica.start(), replica.commit(),  replica.mark_at(replica.end()),
-                     replica.label,   replica.model_runs};
+  std::erase_if(replica.left_behind, [&](const auto& left) { return !replica.is_left_behind(left.first); });
+  StateRecord record{replica.id,      replica.votes,      replica.standing == Standing::kLost,
+                     replica.start(), replica.commit(),   replica.mark_at(replica.end()),
+                     replica.label,   replica.model_runs, replica.left_behind};
   if (const auto found = stranded_.find(replica.id); found != stranded_.end()) {
     const auto& [index, last] = *found->second.rbegin();  // So that the next start finds them again.
     if (index >= replica.end())
@@ -154,6 +153,14 @@ void Store::rewrite(Replica& replica, Index index, const Blob& payload) {
       add(replica, EntryRecord{replica.id, mark, uncommitted, slot.extent, slot.closes, slot.location.size},
           payload);
   slot.frame = replica.last_frame;
+}
+
+void Store::leave_behind(Replica& replica, Index index) {
+  const Slot& slot = replica.slot(index);
+  SG_CHECK(index < replica.commit());
+  add(replica, EntryRecord{replica.id, replica.mark_at(index + 1), 0, slot.extent, slot.closes});
+  replica.left_behind[index] = slot.location;
+  replica.state_is_stale = true;
 }
 
 template <class Change>
@@ -357,8 +364,8 @@ void Store::mark_unreadable(Replica& replica, Index index, Blob bytes) {
                  location.segment, replica.id);
   }
   Unreadable& unreadable = replica.unreadable[index];
-  constexpr uint32_t kFailuresOfLastingDamage = 40;
-  const bool lasts = ++unreadable.failures >= kFailuresOfLastingDamage && bytes.size() == location.size;
+  unreadable.failures++;
+  const bool lasts = unreadable.lasts() && bytes.size() == location.size;
   unreadable.garbled = lasts ? std::optional(std::move(bytes)) : std::nullopt;
   damaged_.insert(replica.id);
 }

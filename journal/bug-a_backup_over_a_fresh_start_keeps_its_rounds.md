@@ -1,0 +1,13 @@
+# A backup that was unpacked over a fresh start lost its rounds
+
+**Found by:** a model that wrote none of the code, testing the operator's tools.
+
+**How it showed:** Nodes had started on empty disks before their backup was unpacked there. The restored stream had none of its 100 shots, and nothing said so.
+
+**Cause:** Both journals counted their frames from 1. Where the fresh one's segment had the lower number, its frames stood in for the backup's first.
+
+**Fix:** Frames' numbers never fall from one segment to the next. A node that finds otherwise changes nothing, and says to empty the directory and put the backup back again.
+
+**Test:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone`.
+
+**Cost:** None.
