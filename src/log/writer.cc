@@ -20,7 +20,9 @@ constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
 /// Nothing in an append is acknowledged before all of it has come, and nothing passes it on its way.
 constexpr size_t kAppendBytes = size_t{64} << 10;
-/// The uncommitted tail is one append, and what the links have lately carried in this time. Promises, copies
+/// Hundreds of streams may all start with this much at once, before any has learned what the links carry.
+constexpr size_t kLeastWindow = size_t{16} << 10;
+/// The uncommitted tail is that, and what the links have lately carried in this time. Promises, copies
 /// and a new epoch's first append each carry all of it.
 constexpr Duration kWindowTime = 500ms;
 /// It is stretched to cover what a commit takes on empty links, too. A longer wait was a stall, and says
@@ -239,7 +241,7 @@ Index Writer::end_of_next_append(const Follower& follower) const {
 
 uint64_t Writer::window() const {
   const double stretched = lately_committed_ * (1 + to_seconds(stretch_) / to_seconds(kWindowTime));
-  return std::min<uint64_t>(kWindowBytes, kAppendBytes + static_cast<uint64_t>(stretched));
+  return std::min<uint64_t>(kWindowBytes, kLeastWindow + static_cast<uint64_t>(stretched));
 }
 
 uint64_t Writer::cost_before(Index index) const {

@@ -34,8 +34,8 @@ constexpr Duration kLongestSilenceWhileShut = kSoonestSeal - 500ms;
 constexpr Duration kTestimonyLifetime = 1s;
 /// Replicas that go on disagreeing about a stream that doesn't change ask ever less often.
 constexpr uint32_t kMostAskDoublings = 3;
-/// A coordinator waits for up to four syncs, so one that follows a failed one gets longer.
-constexpr Backoff kCoordinatorTimeout{5s, 80s};
+/// A coordinator waits for up to six syncs, so one that follows a failed one gets longer.
+constexpr Backoff kCoordinatorTimeout{7500ms, 24h};
 constexpr Duration kMoveReportInterval = 2s;
 // Streams that fall due together take several ticks, so that no turn is long. But all take under an interval.
 constexpr size_t kAttendedInATick = 128;
@@ -222,7 +222,8 @@ Gossip AntiEntropy::gossip_of(Summary summary, const Replica& replica, const Wat
 bool AntiEntropy::is_fed(const Replica& replica) const {
   // As of the last tick, since a pause of this node is no silence of the writer.
   return replica.standing == Standing::kVoter &&
-         last_tick_ - writer_heard_here(replica, *watches_.at(replica.id)) < kWriterSilentAfter;
+         last_tick_ - writer_heard_here(replica, *watches_.at(replica.id)) <
+             kWriterSilentAfter + 2 * peers_.queueing(replica.votes.placement);
 }
 
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
@@ -236,8 +237,10 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   const auto has_voted = [&](NodeId node) {
     return node == options_.self || watch.testimonies.contains(node);
   };
-  if (replica.resumed_as_copy && replica.votes.placement.has_quorum(has_voted))
+  if (replica.resumed_as_copy && replica.votes.placement.has_quorum(has_voted)) {
     replica.resumed_as_copy = false;
+    if (replica.opened_at) store_.end_restore();
+  }
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   const bool misses_writer =
@@ -255,8 +258,8 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
       rejoin_.awaits_first_answers(replica) &&
       gossip.summary.released.position > replica.checkpoint_at(replica.commit()).position();
   // A copy of a tail answers no writer, so it can wait until it is committed, or abandoned.
-  const bool is_in_flight =
-      gossip.summary.commit.index <= replica.commit() && now - heard < kWriterSilentAfter;
+  const bool is_in_flight = gossip.summary.commit.index <= replica.commit() &&
+                            now - heard < kWriterSilentAfter + 2 * peers_.queueing(from);
   const bool lacks_released_cursor =
       replica.has_outrun_cursor() && cursor_version_in(gossip) > replica.votes.cursor.version;
   if (!is_fed(replica) && !is_in_flight && !is_too_soon && rejoin_.heeds(replica, gossip.summary) &&
@@ -415,7 +418,8 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
                     replica.checkpoint_at(replica.end()).may_be_sealed();
   const bool has_tail = replica.commit() < replica.end();
   // Nobody who still speaks is fenced. On slow disks, rivals would each do that before the last had finished.
-  const bool settle = (has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter;
+  const bool settle = (has_tail || (moving && !watch.log_settled)) &&
+                      silence > kWriterSilentAfter + 2 * peers_.queueing(placement);
   // One that is behind, as on a full disk, can't see what the log needs. Its bids would only break the
   // silence for which the others wait.
   const bool recover = (seal || settle) && !lacks_commits(replica, watch);
@@ -434,7 +438,7 @@ void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time 
   Coordinator& coordinator = coordinators_[replica.id];
   Duration& timeout = watches_.at(replica.id)->coordinator_timeout;
   timeout = kCoordinatorTimeout.after(timeout);
-  coordinator.until = now + timeout;
+  coordinator.until = now + timeout + 4 * peers_.queueing(replica.votes.placement);
   if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);
   if (duties.seal) coordinator.writer->seal_if_ends_at(replica.mark_at(replica.end()));
   if (duties.copy_cursor) coordinator.cursor_writer.emplace(proposer(replica.votes.cursor.promised), now);

@@ -92,6 +92,7 @@ void Peers::tick() {
   forget_strangers();
   for (auto& [node, known] : peers_) {
     if (reaches(node)) known.last_reached = now;
+    if (known.unechoed == 0 && known.stamp > known.hello.yours.count) known.unechoed = known.stamp;
     greet(node, known);
   }
 }
@@ -140,7 +141,7 @@ void Peers::greet(NodeId node, const Peer& peer) {
 void Peers::send(NodeId node, const PeerMessage& message) {
   // A full link stalls now and then, and going round would fill two.
   const bool was_just_reached =
-      is_known(node) && peers_.at(node).last_reached > host_.now() - kStallOfAFullLink;
+      is_known(node) && peers_.at(node).last_reached > host_.now() - kStallOfAFullLink - 2 * queueing(node);
   if (was_just_reached || !send_round(node, message)) host_.send_to_peer(node, message);
 }
 
@@ -172,6 +173,11 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
   check_disk(node, hello.yours);
   check_peers_disk(node, hello.found_old_at);
   sender.has_checked |= hello.your_run == options_.run;
+  if (hello.yours.count < sender.unechoed) {
+    sender.beats_without_echo++;
+  } else if (std::exchange(sender.unechoed, 0) != 0) {
+    sender.beats_before_last_echo = std::exchange(sender.beats_without_echo, 0);
+  }
   if (hello.mine.count > witnessed(node).count) {
     auto& stamps = store_.node().witnessed;
     std::erase_if(stamps, [&](const auto& stamp) { return stamp.first == node; });
@@ -214,6 +220,25 @@ Stamp Peers::witnessed(NodeId node) const {
   const auto& stamps = store_.node().witnessed;
   const auto found = std::ranges::find(stamps, node, &std::pair<NodeId, Stamp>::first);
   return found == stamps.end() ? Stamp{} : found->second;
+}
+
+Duration Peers::queueing(NodeId node) const {
+  constexpr uint32_t kIdleBeats = 2;
+  constexpr uint32_t kMostBeats = 300;
+  const auto found = peers_.find(node);
+  if (found == peers_.end()) return {};
+  const uint32_t beats = std::max(found->second.beats_without_echo, found->second.beats_before_last_echo);
+  return kBeatInterval * (std::clamp(beats, kIdleBeats, kMostBeats) - kIdleBeats);
+}
+
+Duration Peers::queueing(const Placement& placement) const {
+  std::optional<Duration> least;
+  for (const NodeId node : placement.members()) {
+    const Duration wait = queueing(node);
+    const auto answers = [&](NodeId other) { return is_lively(other) && queueing(other) <= wait; };
+    if ((!least || wait < *least) && placement.has_quorum(answers)) least = wait;
+  }
+  return least.value_or(Duration());
 }
 
 DiskAge Peers::disk_age() const {

@@ -50,6 +50,11 @@ class Peers {
     return node == options_.self || detector_.is_lively(node, host_.now());
   }
   bool is_absent(NodeId node) const { return detector_.is_absent(node, host_.now()); }
+  /// How much longer than on idle links a question and its answer take. A silence adds nothing. Every timeout
+  /// that sends rounds again must grow with it, or full links stay full.
+  Duration queueing(NodeId node) const;
+  /// The least within which a lively quorum answers, or none if there is no such quorum.
+  Duration queueing(const Placement& placement) const;
   bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
@@ -61,6 +66,10 @@ class Peers {
     bool has_checked = false;          ///< It has told this run what it remembers.
     uint64_t found_old_at = 0;         ///< The latest that this run has looked into.
     uint64_t stamp = 0;  ///< What it is told. The disk will show at least this at the next start.
+    /// A stamp that it was sent and has yet to repeat, or 0, and how many of its heartbeats have come since.
+    uint64_t unechoed = 0;
+    uint32_t beats_without_echo = 0;
+    uint32_t beats_before_last_echo = 0;
   };
 
   Peer& meet(NodeId node);

@@ -63,7 +63,8 @@ void Repair::tick() {
     if (!is_prompt(node)) pass_over(node, source);
     std::erase_if(source.owed, [&, node = node, &pace = source.pace](const auto& entry) {
       const auto& [stream, asked] = entry;
-      if (now < asked + pace.timeout() && peers_.is_lively(node)) return false;
+      const Duration timeout = peers_.is_lively(node) ? pace.timeout() : Duration();
+      if (now < asked + timeout + 2 * peers_.queueing(node)) return false;
       pace.on_timeout();
       const auto wanted = wanted_.find(stream);
       if (wanted != wanted_.end() && wanted->second.is_asked && wanted->second.source == node)

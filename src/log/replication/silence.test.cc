@@ -106,6 +106,13 @@ TEST_F(SilentWriter, ItsShotIsSealedOnDisksThatTakeSecondsToSync) {
   EXPECT_TRUE(world.run_until(60s, [&] { return view(0).committed == Position{2, 1, 0}; }));
 }
 
+TEST_F(SilentWriter, ItsShotIsSealedOnDisksThatTakeAMinuteToSync) {
+  ASSERT_TRUE(append(2));
+  for (Node& node : nodes) node.disk->slowness = 60s;
+  producer.reset();
+  EXPECT_TRUE(world.run_until(3600s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+}
+
 /// The first replica, whose turn comes first, can neither take rounds nor copy them.
 struct FullReplica : Scenario {
   void fall_behind_and_expect_seal() {

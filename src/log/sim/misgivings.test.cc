@@ -98,6 +98,15 @@ TEST_F(Misgivings, AMajorityOfCopiesResumes) {
   EXPECT_EQ(reopen(), 7);
 }
 
+TEST_F(Misgivings, AStreamOpensWhileAMajorityOfCopiesStarts) {
+  for (Node& node : nodes) node.crash();
+  put_back(0, nodes[0].platter);
+  world.run_for(100ms);
+  stream = cluster.create_stream({0, 1, 2});
+  put_back(2, nodes[2].platter);
+  EXPECT_EQ(reopen(), 0);
+}
+
 TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
   for (Node& node : nodes) node.crash();
   for (const NodeId node : {1, 2}) put_back(node, nodes[node].platter);

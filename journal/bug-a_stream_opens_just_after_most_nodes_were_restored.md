@@ -1,0 +1,11 @@
+# A stream that was opened while two copies started waited for the third node
+
+**Found by:** a model that wrote none of this code, testing restores.
+
+**How it showed, and why:** One node had read the catalog before the stream existed, and voted at once. The other hadn't, so its replica [was a copy's](bug-an_old_copy_and_an_absent_peer_lose_no_round.md), and seemed the only one.
+
+**Fix:** A node that began from a copy counts as one for new streams too, until one of those has a quorum of voters.
+
+**Test:** `Misgivings.AStreamOpensWhileAMajorityOfCopiesStarts`.
+
+**Cost:** Until then it could excuse another node's later copy, for those streams alone.
