@@ -17,4 +17,4 @@ holds the recovered log, since that tail may come back until then. Any other log
 
 **Cost:** A reopening notes one mark for each unacknowledged batch.
 
-**Limit:** The check is the client's, so a producer of 0.2.0 lacks it. The old promise can still end the kept history's producer, which is told that a newer one has opened the stream.
+**Limit:** The check is the client's, so a producer of 0.2.0 lacks it. The nodes [disown such a producer](bug-a_dropped_history_fences_no_live_client.md) instead.

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Backoff kRebid{20ms, 200ms};
 constexpr uint32_t kMostDoublings = 6;
+constexpr Duration kSilenceOfARestore = 1s;
 
 /// That of the request which it answers.
 Epoch epoch_of(const Reply& reply) {
@@ -40,6 +41,7 @@ Proposer::Proposer(ProposerOptions options)
 
 void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   if (superseded_ || reply.stream != options_.stream || !placement().has(from)) return;
+  if (!std::holds_alternative<NotHere>(reply.body)) answered_at_ = now;
   if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
   if (const auto* not_here = std::get_if<NotHere>(&reply.body)) {
     doubt_ |= !not_here->stranger;
@@ -99,8 +101,10 @@ void Proposer::tick(Time now) {
 }
 
 void Proposer::set_placement(const Placement& placement, Time now) {
-  if (superseded_ || placement.version <= options_.placement.version) return;
-  if (placement.token != options_.placement.token) return;
+  if (superseded_ || placement == options_.placement || placement.token != options_.placement.token) return;
+  // A stale one does no harm, since its replicas turn it away.
+  if (placement.version <= options_.placement.version && now - answered_at_ < kSilenceOfARestore) return;
+  answered_at_ = now;
   options_.placement = placement;
   campaign(now);
 }

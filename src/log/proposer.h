@@ -40,7 +40,8 @@ class Proposer {
   Time deadline() const { return deadline_; }
 
   const Placement& placement() const { return options_.placement; }
-  /// Takes the catalog's placement, if it is newer.
+  /// Takes the catalog's placement, if it is newer, or if the replicas have ceased to answer: a restore may
+  /// have undone a move.
   void set_placement(const Placement& placement, Time now);
   /// True, once, after a replica disowned the stream. Ask the catalog whether it has moved or was deleted.
   bool take_doubt() { return std::exchange(doubt_, false); }
@@ -110,6 +111,7 @@ class Proposer {
   std::vector<NodeId> voters_;
   std::vector<NodeId> dissenters_;  ///< By their last answer in this epoch.
   Time deadline_ = Time::max();
+  Time answered_at_;  ///< By a replica that knows its placement, or when it last took one.
   Duration bid_interval_{};
   uint32_t defeats_ = 0;  ///< In a row.
   bool campaigning_ = true;

@@ -25,12 +25,11 @@ bool is_blank(const Summary& summary) {
 
 bool is_copy(const Replica& replica) { return replica.votes.is_copy || replica.resumed_as_copy; }
 
-/// Of two histories, the one with more committed entries goes on.
+}  // namespace
+
 bool outlasts(const Summary& one, const Summary& other) {
   return std::tie(one.commit.index, one.commit.hash) > std::tie(other.commit.index, other.commit.hash);
 }
-
-}  // namespace
 
 void Rejoin::begin(Replica& replica) {
   attempts_.erase(replica.id);
@@ -342,7 +341,7 @@ void Rejoin::discard(Replica& replica, Attempt& attempt) {
   store_.keep_copy();
   const Epoch promised = replica.votes.promised;
   replica.votes = replica.votes.without_claims();
-  replica.votes.promised = promised;
+  if (!attempt.accepts_losses) replica.votes.promised = promised;  // A history's producer goes with it.
   replica.standing = Standing::kLost;
   replica.peers_commit = {};
   store_.drop_stranded(replica.id);

@@ -4,6 +4,9 @@
 
 namespace seamgrid::roundlog {
 
+/// Of two histories, the one with more committed entries goes on.
+bool outlasts(const Summary& one, const Summary& other);
+
 /// Wins back the vote of replicas that may have forgotten what they promised or saved. Each takes a new
 /// incarnation, which voids its votes still in flight, and then copies the best of what its peers hold.
 ///

@@ -30,15 +30,19 @@ struct Voter {
   /// Nothing if `epoch` now has the promise, or else the answer.
   std::optional<Vote> promise(Epoch& promised, const Epoch& accepted, const Epoch& epoch,
                               bool is_opening = false) const {
-    if (!is_within_reach(epoch, promised)) return Vote{.needs_repair = true};
-    const bool too_late =
-        is_opening && epoch.generation == accepted.generation && !epoch.same_owner(accepted);
-    if (epoch < promised || too_late) return Vote{Fenced{epoch, promised, accepted}};
     // Only an opening brings a new owner, or one from before a restore would evict its successor. If this
     // replica has only missed the opening, its peers know.
     const bool is_coordinators = epoch.proposer != 0;
-    if (!is_opening && !is_coordinators && epoch.owner != promised.owner && epoch.owner != accepted.owner)
-      return Vote{NotHere{epoch}, true};
+    const bool is_stranger =
+        !is_opening && !is_coordinators && epoch.owner != promised.owner && epoch.owner != accepted.owner;
+    if (!is_stranger && !is_within_reach(epoch, promised)) return Vote{.needs_repair = true};
+    if (!is_opening && epoch.owner != promised.owner &&
+        promised.generation > uint64_t{epoch.generation} + kGenerationLeap / 2)
+      return Vote{NotHere{epoch}};
+    const bool too_late =
+        is_opening && epoch.generation == accepted.generation && !epoch.same_owner(accepted);
+    if (epoch < promised || too_late) return Vote{Fenced{epoch, promised, accepted}};
+    if (is_stranger) return Vote{NotHere{epoch}, true};
     if (epoch > promised) {
       promised = epoch;
       store.save_state(replica);
@@ -51,6 +55,7 @@ struct Voter {
     Votes& votes = replica.votes;
     if (auto denial = promise(votes.promised, votes.accepted, prepare.epoch, prepare.is_opening))
       return *denial;
+    if (prepare.is_opening) votes.opened_under = votes.resumption.value_or(0);
     Promise reply{prepare.epoch, votes.accepted, replica.checkpoint_at(replica.commit())};
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       reply.tail.push_back(replica.slot(index).entry());
@@ -147,6 +152,7 @@ struct Voter {
     CursorCopy& copy = replica.votes.cursor;
     if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
       return *denial;
+    if (claim.is_opening) replica.votes.claimed_under = replica.votes.resumption.value_or(0);
     if (!replica.reaches(claim.read)) return lacks_read(claim.epoch);
     const Mark read = replica.mark_covering(copy.cursor.progress.position.round);
     return {CursorClaimed{claim.epoch, copy.version, copy.cursor, read}};

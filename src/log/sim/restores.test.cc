@@ -52,6 +52,33 @@ RoundBatch next_rounds(const Writer& writer, uint32_t rounds) {
   return {{writer.end().position(), rounds, 7}, Blob(Bytes{1})};
 }
 
+struct UndoneMove : Scenario {
+  UndoneMove() : Scenario(4) {}
+};
+
+TEST_F(UndoneMove, ItsProducerIsToldOfItsLoss) {
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  for (Node& node : nodes) node.reads = false;
+  const Placement first = cluster.catalog.at(stream);
+  const std::vector<Platter> backup = back_up();
+  cluster.move_stream(stream, {1, 2, 3});
+  ASSERT_TRUE(world.run_until(10s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  Survivor<Writer> old(cluster, stream);
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(2s);
+  ASSERT_EQ(old.proposer.acknowledged().round, 14U);
+
+  cluster.catalog[stream] = first;
+  restore(backup);
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  for (int second = 0; second < 5; ++second) {
+    old.run_for(1s);
+    old.proposer.set_placement(first, world.now());
+  }
+  EXPECT_TRUE(old.proposer.found_loss());
+}
+
 TEST_F(Restore, AProducerFromBeforeItIsToldOfItsLossAndEvictsNobody) {
   producer.reset();
   for (Node& node : nodes) node.reads = false;
@@ -285,6 +312,22 @@ class TwoHistories : public Restore {
     for (int openings = 0; openings < 3; ++openings) write(0, 7);
     return {cluster, stream};
   }
+  Epoch promised_on(NodeId node) {
+    return replay_copy(world, nodes[node].platter).replicas.at(stream).votes.promised;
+  }
+  /// Whether all replicas turn away that owner's next bid. Producers of 0.2.0 go on from any log that is long
+  /// enough.
+  bool is_disowned(Epoch epoch) {
+    size_t denials = 0;
+    const Endpoint client = cluster.add_client(
+        [&](NodeId, const Reply& reply) { denials += std::holds_alternative<NotHere>(reply.body) ? 1 : 0; });
+    epoch.attempt++;
+    epoch.proposer = 0;
+    for (Node& node : nodes) node.receive(client, request(Prepare{epoch}));
+    world.run_for(1s);
+    cluster.clients.erase(client);
+    return denials == nodes.size();
+  }
 
   std::vector<Platter> backup;
   size_t bytes = 0;
@@ -352,6 +395,39 @@ TEST_F(TwoHistories, AProducerOnTheOldDisksTakesNoReturningRoundsForItsOwn) {
   EXPECT_EQ(fresh.proposer.acknowledged().round, 7U);
   EXPECT_TRUE(fresh.proposer.found_loss());
 }
+
+/// The parameter is how many batches the dropped history has of its own.
+struct KeptHistory : TwoHistories, testing::WithParamInterface<int> {};
+
+TEST_P(KeptHistory, KeepsItsClientsAndKnowsNoneOfTheOthers) {
+  write(GetParam(), 7);
+  const Survivor<Writer> old = late_producer();
+  for (int openings = 0; openings < 4; ++openings) ASSERT_TRUE(Consumer(cluster, stream).saves());
+  const Epoch dropped = promised_on(2);
+  restore(backup);
+  write(3, 7);
+  ASSERT_TRUE(reopen());
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  node_2_returns();
+  EXPECT_TRUE(is_disowned(dropped));
+  ASSERT_FALSE(producer->writer.superseded());
+  EXPECT_TRUE(append(7, 5s));
+  consumer.confirm();
+  EXPECT_TRUE(consumer.saves(5s));
+}
+
+TEST_P(KeptHistory, KnowsNoProducerThatOpenedOnTheOldDisks) {
+  write(3, 7);
+  restore(backup);
+  write(GetParam(), 7);
+  const Survivor<Writer> fresh = late_producer();
+  const Epoch dropped = promised_on(0);
+  node_2_returns();
+  EXPECT_TRUE(is_disowned(dropped));
+}
+
+INSTANTIATE_TEST_SUITE_P(Forks, KeptHistory, testing::Values(0, 1));
 
 TEST_F(TwoHistories, TheCursorOfFewLargeBatchesHidesNoRoundsOfManySmallOnes) {
   write(1, 56);
