@@ -170,6 +170,39 @@ TEST(Framing, NoFlippedBitIsDelivered) {
   }
 }
 
+TEST(Framing, ARaisedLengthIsNoticedAtTheNextFrameButANestedFrameIsNoDamage) {
+  const auto framed = [](ByteView message) {
+    Bytes bytes;
+    begin_frame(bytes);
+    bytes.insert(bytes.end(), message.begin(), message.end());
+    std::vector<SharedBlob> none;
+    finish_frame(bytes, 0, none, 0);
+    return bytes;
+  };
+  const auto count_frames = [](std::vector<ByteView> reads) {
+    Bytes greeting;
+    append_greeting(greeting);
+    reads.insert(reads.begin(), greeting);
+    FrameReader reader;
+    int frames = 0;
+    for (const ByteView read : reads) {
+      std::ranges::copy(read, reader.space().begin());
+      reader.received(read.size());
+      while (reader.next()) frames++;
+    }
+    return frames;
+  };
+  const Bytes ping = framed(bytes_of("ping"));
+  for (int bit = 8; bit < 26; ++bit) {
+    Bytes bytes = framed(bytes_of("hello"));
+    bytes[bit / 8] ^= 1U << bit % 8;
+    for (int more = 0; more < bit % 3; ++more) bytes.insert(bytes.end(), ping.begin(), ping.end());
+    EXPECT_THROW(count_frames({bytes, ping}), Error) << bit;
+  }
+  const Bytes nested = framed(framed(ping));
+  EXPECT_EQ(count_frames({ByteView(nested).first(8), ping, ByteView(nested).subspan(8 + ping.size())}), 1);
+}
+
 TEST(Framing, RefusesEvenAFirstFrameWithoutItsChecksum) {
   Bytes bytes;
   append_greeting(bytes);

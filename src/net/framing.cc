@@ -30,11 +30,15 @@ Integer load(const uint8_t* at) {
   return value;
 }
 
+bool is_sound(ByteView frame) {
+  return frame.size() >= sizeof(uint64_t) && checksum(frame.first(frame.size() - sizeof(uint64_t))) ==
+                                                 load<uint64_t>(frame.last(sizeof(uint64_t)).data());
+}
+
 ByteView verified(ByteView frame) {
-  const ByteView message = frame.first(frame.size() - std::min(frame.size(), sizeof(uint64_t)));
-  if (frame.size() < sizeof(uint64_t) || checksum(message) != load<uint64_t>(message.data() + message.size()))
+  if (!is_sound(frame))
     throw Error("a frame was damaged on its way, or the peer runs version 0.1.0 and must be upgraded");
-  return message;
+  return frame.first(frame.size() - sizeof(uint64_t));
 }
 
 }  // namespace
@@ -96,6 +100,22 @@ bool FrameReader::has_next() const {
   return load<uint32_t>(buffer_.data() + begin_) <= std::min(longest_, end_ - begin_ - sizeof(uint32_t));
 }
 
+/// A length that damage has raised might not be reached for hours. So when a read starts with a sound frame,
+/// it looks back for the true end of the one that should still be arriving.
+void FrameReader::check_length_of_unfinished() {
+  constexpr size_t kLength = sizeof(uint32_t);
+  const ByteView bytes(buffer_.data() + begin_ + kLength, buffer_.data() + end_);
+  if (has_doubted_length_ || last_read_ < kLength || last_read_ >= bytes.size()) return;
+  size_t end = bytes.size() - last_read_;
+  const size_t size = load<uint32_t>(&bytes[end]);
+  if (size > last_read_ - kLength || !is_sound(bytes.subspan(end + kLength, size))) return;
+  has_doubted_length_ = true;
+  for (size_t at = end; at-- != 0;) {
+    if (end - at > kLength + sizeof(uint64_t) && load<uint32_t>(&bytes[at]) == end - at - kLength) end = at;
+  }
+  if (is_sound(bytes.first(end))) throw Error("a frame's length was damaged on its way");
+}
+
 std::optional<ByteView> FrameReader::next() {
   if (!greeted_) {
     if (end_ - begin_ < kMagic.size() + sizeof kWireVersion) return std::nullopt;
@@ -121,7 +141,11 @@ std::optional<ByteView> FrameReader::next() {
       throw Error("a frame of {} bytes is over the limit of {}", size, kMaxFrameBytes);
     if (size > longest_) to_skip_ = sizeof(uint32_t) + size;
   } while (to_skip_ != 0);
-  if (end_ - begin_ < sizeof(uint32_t) + size) return std::nullopt;
+  if (end_ - begin_ < sizeof(uint32_t) + size) {
+    check_length_of_unfinished();
+    return std::nullopt;
+  }
+  has_doubted_length_ = false;
   begin_ += sizeof(uint32_t) + size;
   return verified({buffer_.data() + begin_ - size, size});
 }

@@ -22,7 +22,7 @@ class FrameReader {
  public:
   /// Where to receive into. Invalidates the frames returned so far.
   std::span<uint8_t> space();
-  void received(size_t count) { end_ += count; }
+  void received(size_t count) { end_ += last_read_ = count; }
   /// The next whole frame, without its checksum. Throws `Error` for a foreign greeting, or a frame that is
   /// oversized or damaged.
   std::optional<ByteView> next();
@@ -32,9 +32,13 @@ class FrameReader {
   void skip_frames_over(size_t bytes) { longest_ = bytes; }
 
  private:
+  void check_length_of_unfinished();
+
   Bytes buffer_;
   size_t begin_ = 0;  ///< The unread bytes are begin_ up to end_.
   size_t end_ = 0;
+  size_t last_read_ = 0;
+  bool has_doubted_length_ = false;  ///< Of the frame at `begin_`.
   size_t longest_ = SIZE_MAX;
   size_t to_skip_ = 0;
   bool greeted_ = false;
