@@ -62,3 +62,18 @@ def test_noise_that_every_node_has_lost_keeps_none_from_serving(cluster: Cluster
     wait_until(lambda: all_serve(cluster), 60)
     with pytest.raises(seamgrid.Error, match="which kept it, was deleted"):
         seamgrid.Cluster(cluster.file).open_program("run", shot.stale).read(60)
+
+
+def test_noise_is_set_without_its_side_streams_replicas(make_cluster: MakeCluster) -> None:
+    cluster, shot = make_cluster(7, "--replicas", 3, "--units", 1), LoudMerges()
+    client = seamgrid.Cluster(cluster.file)
+    for number in range(40):
+        client.open_program(f"run{number}", shot.renewed)
+        places = {each["name"]: set(each["replicas"]) for each in cluster.status()["streams"]}
+        if len(others := places[f"run{number}#noise-0"] - places[f"run{number}"]) >= 2:
+            break
+    assert len(others) >= 2
+    for node in sorted(others)[:2]:
+        cluster.kill(node)
+    run = client.open_program(f"run{number}", shot.renewed)
+    assert shot.by_merge(run_shot(run, shot.uses)) == shot.new

@@ -168,14 +168,23 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
   return handle;
 }
 
-/// After this the program needs only its own replicas.
+/// The side stream only names the model in the catalog, so none of its own replicas needs to answer.
 void spread_model(ClientState& state, const StreamName& side_name, const Model& model) {
+  const StreamRecord wanted{.user = side_name.user,
+                            .name = side_name.name,
+                            .model_id = model.id(),
+                            .rule_version = model.version(),
+                            .background = true};
+  const Call<StreamRecord> creation(state.first_thread(), [&](ClientCore& core, Callback<StreamRecord> done) {
+    return core.catalog().create(wanted, model.bytes(), {core.loop().now(), Client::kCatalogTimeout},
+                                 std::move(done));
+  });
+  const StreamRecord side = creation.get(state.options().check_interrupt);
   const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
-  const auto side = find(state, side_name, timeout);
   const auto program = find(state, {side_name.user, stream_beside(side_name.name).value()}, timeout);
-  if (!side || !program) throw Error("the stream was deleted");
+  if (!program) throw Error("the stream was deleted");
   const Call<std::monostate> call(state.first_thread(), [&](ClientCore& core, Callback<std::monostate> done) {
-    return core.catalog().spread_model(*program, *side, model.bytes(), timeout, std::move(done));
+    return core.catalog().spread_model(*program, side, model.bytes(), timeout, std::move(done));
   });
   call.get(state.options().check_interrupt);
 }
@@ -363,7 +372,6 @@ void ProducerHandle::replace_side_stream(const StreamName& name, const Model& mo
     check_owner();
     if (old) discard(*client_, *old, timeout);
   }
-  open_as(client_, {.user = name.user, .name = name.name, .background = true}, model, timeout);
   spread_model(*client_, name, model);
 }
 
