@@ -1,9 +1,11 @@
-# `stream delete` leaves a program's noise
+# `stream delete` left a program's noise behind
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing operators' tools.
+**Found by:** a model that wrote none of the code, testing the operator's tools.
 
-Its side streams stay, and count against the limits.
+**How it showed, and why:** The command matched only the given name, so the program's `#noise` streams went on counting against its user's limits. The clients' `delete_stream` took them.
 
-**Cause, as read.** Only `delete_stream` deletes them.
+**Fix:** It deletes them in the same change, even if the program itself has gone.
 
-**Test.** `tests/bugs/open/stream_delete_takes_a_programs_noise_too.py`.
+**Test:** The script.
+
+**Cost:** None.

@@ -1,6 +1,8 @@
 #include "cli/cluster_verbs.h"
 #include "control/status_json.h"
 #include "control/text_table.h"
+#include "model/model.h"
+#include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace {
@@ -28,7 +30,10 @@ void erase(const Options& options, const Administration& cluster) {
   const std::string user = options.user.empty() ? own_user_name(cluster.cluster()) : options.user;
   std::vector<StreamStatus> chosen = cluster.current_status().streams();
   std::erase_if(chosen, [&](const StreamStatus& stream) {
-    return stream.record.user != user || (!options.all && stream.record.name != options.name);
+    const StreamRecord& record = stream.record;
+    const bool is_its_noise =
+        record.rule_version == kSteeredVersion && stream_beside(record.name) == options.name;
+    return record.user != user || (!options.all && record.name != options.name && !is_its_noise);
   });
   if (!options.all && chosen.empty()) {
     throw Error(
