@@ -25,6 +25,9 @@ write_cluster_file() {
     for id; do printf '[[nodes]]\nid = %s\naddress = "%s:%s"\n' "$id" "${hosts[id]}" $port; done
   } >"$SEAMGRID_CLUSTER.new"
   mv "$SEAMGRID_CLUSTER.new" "$SEAMGRID_CLUSTER"
+  # The machines watch this one, since an operator may change the other.
+  echo "$*" >"$shared/founders.new"
+  mv "$shared/founders.new" "$shared/founders"
 }
 
 start_over() {
@@ -91,9 +94,9 @@ serve() {
   }
   trap 'stop_node; exit' TERM
   while true; do
-    if file=$(cat "$SEAMGRID_CLUSTER") && [ "$file" != "$served" ]; then
+    if founders=$(cat "$shared/founders") && [ "$founders" != "$served" ]; then
       stop_node
-      served=$file data=$(mktemp -d)
+      served=$founders data=$(mktemp -d)
       seamgrid node --cluster "$SEAMGRID_CLUSTER" --id "$SLURM_PROCID" --dir "$data" &
       node=$!
     fi

@@ -110,6 +110,31 @@ def test_a_cluster_in_a_slurm_allocation(allocation: Allocation, tmp_path: Path)
     assert (allocation.shared.with_suffix(".1") / "results/stats.csv").exists()
 
 
+def test_slurm_keeps_its_nodes_when_their_cluster_file_is_edited(
+    allocation: Allocation, tmp_path: Path
+) -> None:
+    Sweep(tmp_path, {**SMALL, "max_shots": 3000})
+    allocation.stand_in("sleep", '[ $1 != 1 ] || echo >>turns$SLURM_PROCID; exec /bin/sleep "$1"')
+    # The script goes on once each machine has looked again.
+    allocation.stand_in(
+        "seamgrid",
+        f"""[ $1 != node ] || echo >>started
+            if [ "$2" = wait ]; then
+              echo '# Edited.' >>"$SEAMGRID_CLUSTER"
+              for id in 0 1 2; do
+                : >turns$id
+                until (($(wc -l <turns$id) > 1)); do sleep 0.1; done
+              done
+            fi
+            exec {PROGRAM} "$@" """,
+    )
+    script = allocation.start()
+    (started := tmp_path / "started").touch()
+    wait_until(lambda: script.poll() is not None or len(started.read_text()) > 3, 900)
+    assert (len(started.read_text()), script.returncode) == (3, 0)
+    assert allocation.shots() == [3000]
+
+
 def test_slurm_gives_every_machine_every_stream(allocation: Allocation) -> None:
     allocation.stand_in("seamgrid", "exit 1")  # It ends with the file.
     allocation.start(7).wait(900)
