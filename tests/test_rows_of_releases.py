@@ -11,7 +11,9 @@ import stim
 
 from floquet import floquet
 from harness import release
+from seamgrid import Error
 from seamgrid._merge import read_points
+from seamgrid.sinter import decoders
 from sweeping import Sweep
 from test_analysis_claims import summary_of
 from test_analysis_identity import write
@@ -176,3 +178,14 @@ def test_files_from_before_and_after_matching_share_a_curve_only_once_they_are_r
     for sweep in (old, new):
         sweep.run(None, "--plots=false")
         assert fitted(old.out, new.out) == [[6, 9]]
+
+
+def test_sinter_gets_other_counts_only_under_another_name() -> None:
+    changed, alike = (
+        circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
+        for circuit in (far_heralds(), repetition(3, 3))
+    )
+    assert decoders()["seamgrid-ensemble-6"].compile_decoder_for_dem(dem=changed)
+    assert decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=alike)
+    with pytest.raises(Error, match="end its name in -6"):
+        decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=changed)

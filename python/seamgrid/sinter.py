@@ -13,11 +13,13 @@ import sinter
 import stim
 from numpy.typing import NDArray
 
-from seamgrid._core import RULE_VERSION, RULES
+from seamgrid._core import RULE_VERSION, RULES, Error, deciding_version
 from seamgrid.decoder import Decoder
 from seamgrid.model import Model
 
 __all__ = ["SinterDecoder", "decoders"]
+
+_ENSEMBLE_VERSION = 6
 
 
 @dataclass
@@ -52,6 +54,19 @@ class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
         )
 
 
+class _FormerEnsemble(SinterDecoder):
+    """Adds to rows of the name that 0.3.0 used, where it gives the same counts."""
+
+    def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
+        compiled = super().compile_decoder_for_dem(dem=dem)
+        if deciding_version("ensemble", compiled.decoder.model._compiled) == _ENSEMBLE_VERSION:
+            raise Error(
+                "`ensemble` now decodes this model better than its earlier rows show, and sinter would add "
+                f"them up; end its name in -{_ENSEMBLE_VERSION}, not -{RULE_VERSION}"
+            )
+        return compiled
+
+
 def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, sinter.Decoder]:
     """`seamgrid-correlated-2` and its like for the other rules, for sinter's `custom_decoders`.
 
@@ -65,4 +80,8 @@ def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, si
         f"{prefix}-{rule}-{RULE_VERSION}": SinterDecoder(rule=rule, cluster_file=place)
         for prefix, place in places.items()
         for rule in RULES
+    } | {
+        f"{prefix}-ensemble-{version}": kind(rule="ensemble", cluster_file=place)
+        for prefix, place in places.items()
+        for version, kind in ((RULE_VERSION, _FormerEnsemble), (_ENSEMBLE_VERSION, SinterDecoder))
     }

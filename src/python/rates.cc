@@ -41,6 +41,9 @@ void bind_rates(nb::module_& module) {
   module.def("strong_id", [](const std::string& experiment, const std::string& metadata) {
     return strong_id_of(experiment, nlohmann::json::parse(metadata));
   });
+  module.def("deciding_version", [](const std::string& rule, const Model& model) {
+    return deciding_version(parse_rule(rule), model);
+  });
   module.def("read_listing", [](const nb::bytes& directory) {
     const Listing listing = read_listing(std::string(directory.c_str(), directory.size()));
     const auto bytes = [](const std::string& text) { return nb::bytes(text.data(), text.size()); };
