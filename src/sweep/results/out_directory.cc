@@ -243,11 +243,19 @@ void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workl
     if (number == 1 && fs::exists(path() / figure)) fs::rename(path() / figure, path() / free_name(figure));
   }
   write(kRunsFile, json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
-  if (fs::exists(path() / kReport))
-    fs::rename(path() / kReport, path() / free_name(fmt::format("report-{}.json", number - 1)));
+  keep_report_before(number);
+}
+
+void OutDirectory::keep_report_before(uint32_t run) const {
+  if (!fs::exists(path() / kReport)) return;
+  const auto report = nlohmann::json::parse(read_file(path() / kReport), nullptr, /*allow_exceptions=*/false);
+  const uint32_t its =
+      report.contains("run") && report["run"].is_number() ? report["run"].get<uint32_t>() : run - 1;
+  if (its < run) fs::rename(path() / kReport, path() / free_name(fmt::format("report-{}.json", its)));
 }
 
 void OutDirectory::write_report(const nlohmann::ordered_json& report) const {
+  if (report.contains("run")) keep_report_before(report["run"]);  // A kill may have cut `add_run` short.
   write(kReport, report.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
 }
 

@@ -56,6 +56,8 @@ class OutDirectory {
   /// `name`, with `copy-of-`, `copy-2-of-` and so on before it if it is taken. The user's own files may lie
   /// here too.
   std::string free_name(std::string name) const;
+  /// If report.json is of a run before this one, it becomes report-N.json.
+  void keep_report_before(uint32_t run) const;
   /// Null if there is none.
   nlohmann::ordered_json read_runs() const;
 

@@ -606,6 +606,13 @@ TEST_F(Out, ANewPointStartsFromOthersRowsOfIt) {
   EXPECT_EQ(extend(100), 1000);
 }
 
+TEST_F(Out, AKillAsARunIsAddedCostsNoReport) {
+  const OutDirectory out(path);
+  for (const int number : {1, 2, 2}) out.write_report({{"run", number}});
+  EXPECT_THAT(read("report-1.json"), HasSubstr("1"));
+  EXPECT_FALSE(std::filesystem::exists(path / "report-2.json"));
+}
+
 TEST_F(Out, SetsAsideAnyNumberOfFiles) {
   extend(100);
   for (int time = 1; time <= 40; ++time) {
