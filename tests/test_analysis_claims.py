@@ -206,6 +206,29 @@ def test_circuits_are_joined_by_their_own_rounds_and_not_their_models_layers(
     assert len(summary["suppression"]) == is_joined != ("neither one length" in str(summary["unsupported"]))
 
 
+@pytest.mark.parametrize(
+    ("key", "values", "is_joined"),
+    [
+        ("r", (5, 10, 30), False),
+        ("r", (5, 30), False),
+        ("r", (9, 15, 21), True),
+        ("r", (10, 10, 10), True),
+        ("q", (17, 49), True),
+        ("qubits", (17, 49, 97), True),
+    ],
+)
+def test_sizes_may_follow_the_distance_and_lengths_only_in_proportion(
+    key: str, values: Sequence[int], is_joined: bool
+) -> None:
+    points = [
+        Point("x", {"d": d, "p": p, key: value}, 10**6, round(10**6 * law(d, p)))
+        for d, value in zip((3, 5, 7), values, strict=False)
+        for p in (0.008, 0.009, 0.011, 0.012)
+    ]
+    summary = Analysis(points).summary()
+    assert (len(summary["thresholds"]), len(summary["suppression"])) == ((1, 4) if is_joined else (0, 0))
+
+
 def test_spaces_after_commas_change_no_name(tmp_path: Path) -> None:
     header = "shots,errors,discards,seconds,decoder,strong_id,json_metadata"
     (tmp_path / "a.csv").write_text(f"{header}\n10,1,0,1,x,a,null\n20, 1, 0, 1, x, a, null\n")

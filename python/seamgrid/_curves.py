@@ -15,6 +15,8 @@ from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of, ve
 _CURVE_KEYS = ("d", "rounds", "core", "buffer")
 # A sweep may add these to the metadata that another program has for the same circuit.
 _SWEEPS_OWN_KEYS = (*_CURVE_KEYS[1:], "decoder_dem", "postselected")
+_SIZE_KEYS = "[qn]|.*(qubit|gate|detector)(s|_count)"
+_LENGTH_KEYS = "r|(n_?|num_)?(rounds|cycles)"
 
 # Gives the words for a point's setting. It has several if it lies on several curves.
 Namer = Callable[[Point], list[str]]
@@ -107,7 +109,9 @@ def _namer(points: Sequence[Point], key: str, leader: str) -> Namer:
     is_ratio = is_numeric(having, key) and is_numeric(having, leader) and 0 not in values_of(having, leader)
     if is_ratio and _may_follow(key, leader):
         wordings.append(by_ratio)
-    if key != "rounds" and len(values_of(points, leader)) > 2 and _follows(points, key, leader):
+    # Any two values rise or fall together, so with two only its name shows that a key follows.
+    may_span = len(values_of(points, leader)) > 2 or (leader == "d" and re.fullmatch(_SIZE_KEYS, key))
+    if key != "rounds" and may_span and _follows(points, key, leader):
         span = _span(points, key, leader)
         wordings.append(lambda _: span)
     choices = [{wording(point) for point in points} for wording in wordings]
@@ -183,8 +187,20 @@ def _mixed_lengths(points: Sequence[Point]) -> str:
     return f"{unit} are " + ", ".join(f"{length} at d = {d}" for d, length in by_unit[unit][:6])
 
 
+def _mixed_length_key(points: Sequence[Point]) -> str:
+    """A key that is named like a length, and rises with the distance but not in proportion."""
+    for key in sorted({key for point in points if point.rounds is None for key in point.settings}):
+        if re.fullmatch(_LENGTH_KEYS, key) and _follows(points, key, "d") and min(values_of(points, "d")) > 0:
+            lengths = sorted({(point.metadata["d"], point.metadata[key]) for point in points})
+            if not _follow_the_distance(lengths):
+                return key
+    return ""
+
+
 def why_apart(points: Sequence[Point]) -> str:
     """Why these may be no one curve, though their settings and decoder agree, or ""."""
+    if key := _mixed_length_key(points):
+        return f"its `{key}` is neither one length nor a multiple of d: leave some out"
     if lengths := _mixed_lengths(points):
         measure = "run them again and give their directory, " if lengths.startswith("layers") else ""
         return (
