@@ -19,6 +19,7 @@ import seamgrid
 from harness import children, is_running, kill, release, wait_until
 from harness import seamgrid as command
 from seamgrid._merge import read_points
+from seamgrid.circuits import modular_memory
 from seamgrid.sinter import SinterDecoder, decoders
 from sweeping import Sweep
 from test_analysis_identity import write
@@ -133,8 +134,11 @@ def test_a_circuit_may_have_any_name(tmp_path: Path, name: str) -> None:
 @pytest.mark.parametrize(
     "metadata", [{"a": "x" * 70_000, "b": "y" * 70_000}, {"seconds_left": "few"}], ids=["long", "key"]
 )
-def test_no_metadata_costs_a_sweep_its_counts(metadata: dict[str, str]) -> None:
-    (row,) = seamgrid.collect([sinter.Task(circuit=vote(0.1), json_metadata=metadata)], max_shots=100)
+def test_no_metadata_costs_a_sweep_its_counts(tmp_path: Path, metadata: dict[str, str]) -> None:
+    (row,) = seamgrid.collect(
+        [sinter.Task(circuit=vote(0.1), json_metadata=metadata)], max_shots=100, out=tmp_path
+    )
+    assert (tmp_path / "stats.csv").stat().st_size < 128 << 10, "sinter reads no longer field"
     assert (row.shots, row.json_metadata) == (100, metadata)
 
 
@@ -160,6 +164,24 @@ def test_a_sweep_whose_counts_nobody_can_get_ends(tmp_path: Path) -> None:
     finally:
         if is_running(sweep):
             kill(sweep)
+
+
+def test_a_task_that_splitting_refuses_costs_no_other_its_estimate() -> None:
+    tasks = [sinter.Task(circuit=modular_memory(distance=3, rounds=3, p_bulk=0, p_seam=p)) for p in (0.02, 0)]
+    with pytest.warns(match=r"tasks\[1\] could not go on"):
+        kept, refused = seamgrid.estimate(tasks, max_relative_error=0.1, seed=1)
+    assert kept.per_shot
+    assert refused.per_shot is None
+    with pytest.raises(seamgrid.Error):
+        seamgrid.estimate(tasks[1:], max_relative_error=0.1, seed=1)
+
+
+def test_a_job_of_tasks_can_be_explained(tmp_path: Path, cluster_file: Path) -> None:
+    job = seamgrid.Cluster(cluster_file).submit([sinter.Task(circuit=vote(0.2))], max_shots=1000).wait()
+    job.fetch(tmp_path)
+    job.delete()
+    command("explain", tmp_path)
+    assert list(tmp_path.glob("failed_shots/*.json"))
 
 
 def test_a_namesake_that_extends_a_job_is_no_tasks_result(tmp_path: Path, cluster_file: Path) -> None:

@@ -39,11 +39,15 @@ class Estimate:
     per_round: Interval | None  # None too unless the metadata has `rounds`.
 
 
+def _ids_in(out: Path, run: int) -> list[str]:
+    (record,) = (each for each in json.loads((out / "run.json").read_bytes())["runs"] if each["run"] == run)
+    return [each["strong_id"] for each in record["entries"]]
+
+
 def _points_of(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
     """Each entry's point, without counts. Only its id tells it from a directory's other points."""
-    (record,) = (each for each in json.loads((out / "run.json").read_bytes())["runs"] if each["run"] == run)
     places = [place for place, entry in enumerate(entries) if entry.is_run]
-    ids = {place: each["strong_id"] for place, each in zip(places, record["entries"], strict=True)}
+    ids = dict(zip(places, _ids_in(out, run), strict=True))
     points = json.loads((out / "tallies.json").read_bytes())["points"]
     rows = [_without_shots(entry) for entry in entries]
     for place, strong_id in ids.items():
@@ -132,33 +136,66 @@ def _sync(path: Path) -> None:
         os.close(descriptor)
 
 
-def _kept_in(out: Path, workload: Workload) -> Workload:
+def _files_of(workload: Workload) -> dict[str, bytes]:
+    files = sorted(workload.file.parent.iterdir()) if workload.entries else []
+    return {file.name: file.read_bytes() for file in files}
+
+
+def _keep(files: Mapping[str, bytes], out: Path, name: str) -> Path:
     """Copies tasks' files to their results, where `seamgrid explain` will need them."""
-    if not workload.entries:
-        return workload
-    digest = hashlib.sha256()
-    for file in sorted(workload.file.parent.iterdir()):
-        digest.update(file.read_bytes())
-    folder = out.absolute() / "tasks" / digest.hexdigest()[:16]
+    folder = out.absolute() / "tasks" / name
     try:
         folder.mkdir(parents=True, exist_ok=True)
-        for file in workload.file.parent.iterdir():
-            kept = folder / file.name
-            if not kept.exists() or kept.read_bytes() != file.read_bytes():  # A crash may have cut it.
-                kept.write_bytes(file.read_bytes())
+        for file, content in files.items():
+            kept = folder / file
+            if not kept.exists() or kept.read_bytes() != content:  # A crash may have cut it.
+                kept.write_bytes(content)
         for path in (*folder.iterdir(), folder, folder.parent, out):
             _sync(path)
     except OSError as error:
         raise Error(f"can't keep the tasks in {out}: {error}") from None
+    return folder
+
+
+def _kept_in(out: Path, workload: Workload) -> Workload:
+    if not (files := _files_of(workload)):
+        return workload
+    folder = _keep(files, out, hashlib.sha256(b"".join(files.values())).hexdigest()[:16])
     return replace(workload, file=folder / workload.file.name)
 
 
+def _why_failed(report: Any, strong_id: str) -> str:
+    prefix = f"the point {strong_id:.16}: "
+    return next((each.removeprefix(prefix) for each in report["failures"] if each.startswith(prefix)), "")
+
+
 def _sweep(workload: Workload, out: Path, *, is_kept: bool, **options: Any) -> Any:
-    """Returns the report."""
+    """Returns the report. Points that fail only warn, unless all do."""
     interrupts: list[None] = []
     options |= {"plots": is_kept, "parent": None if is_kept else os.getpid()}
-    workload.run("sweep", out=out, on_interrupt=lambda: interrupts.append(None), **options)
+    failure = None
+    try:
+        workload.run("sweep", out=out, on_interrupt=lambda: interrupts.append(None), **options)
+    except Error as error:
+        if "The results are in " not in str(error):
+            raise
+        failure = error
     report = json.loads((out / "report.json").read_bytes())
+    if failure:
+        points = _points_of(workload.entries, out, report["run"]) if workload.entries else []
+        origins = {
+            point.strong_id: entry.origin for point, entry in zip(points, workload.entries, strict=True)
+        }
+        reasons = {key: _why_failed(report, key) for key in _ids_in(out, report["run"])}
+        failed = {key: reason for key, reason in reasons.items() if reason}
+        if (
+            report["wrong"]
+            or report["missing"]
+            or not 0 < len(report["failures"]) == len(failed) < len(reasons)
+        ):
+            raise failure
+        for key, reason in failed.items():
+            warnings.warn(f"{origins.get(key, key[:16])} could not go on: {reason}", stacklevel=3)
     if report["interrupted"] or interrupts:
         warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
     return report
@@ -254,7 +291,10 @@ def estimate(
             seed=seed,
             print_progress=print_progress,
         )
-        return _estimates(workload.entries, results, report["run"])
+        return [
+            replace(each, per_shot=None, per_round=None) if _why_failed(report, each.strong_id) else each
+            for each in _estimates(workload.entries, results, report["run"])
+        ]
 
 
 class Job:
@@ -267,6 +307,8 @@ class Job:
         self._cluster_file = cluster_file
         self._entries = list(entries)  # Of its first run.
         self._decoders = list(decoders)
+        self._files: dict[str, bytes] = {}  # Of its tasks,
+        self._folder = ""  # and the name of their folder when they were submitted.
 
     def __repr__(self) -> str:
         return f"<seamgrid.Job {self.id}>"
@@ -278,7 +320,9 @@ class Job:
             if workload.entries and not any(entry.is_run for entry in workload.entries):
                 raise Error("no task asks for a shot, so there is no job to submit")
             printed = workload.run("submit", cluster=cluster_file, **flags)
-        return Job(cluster_file, printed.split()[-1], workload.entries, names)
+            job = Job(cluster_file, printed.split()[-1], workload.entries, names)
+            job._files, job._folder = _files_of(workload), workload.file.parent.name
+        return job
 
     def _run(self, verb: str, **options: Any) -> str:
         return run_program("job", verb, self.id, cluster=self._cluster_file, **options)
@@ -308,6 +352,8 @@ class Job:
     def fetch(self, out: str | os.PathLike[str]) -> None:
         """Writes what a sweep writes."""
         self._run("fetch", out=Path(out))
+        if self._files:
+            _keep(self._files, Path(out), self._folder)
 
     def cancel(self) -> None:
         """Stops it, and keeps what it has counted."""

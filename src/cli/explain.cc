@@ -53,8 +53,10 @@ PreparedEntry entry_of(const std::string& id, const nlohmann::ordered_json& reco
   };
   if (lists_entries ? std::ranges::none_of(record["entries"], is_unlogged) : has_cluster) throw refusal();
 
-  const Path source = std::filesystem::absolute(
-      arguments.workload.empty() ? Path(record.at("source").get<std::string>()) : arguments.workload);
+  Path source = record.at("source").get<std::string>();
+  const Path kept = arguments.results / "tasks" / source.parent_path().filename() / source.filename();
+  if (!std::filesystem::exists(source) && std::filesystem::exists(kept)) source = kept;
+  source = std::filesystem::absolute(arguments.workload.empty() ? source : arguments.workload);
   const bool is_gone = arguments.workload.empty() && !std::filesystem::exists(source);
   // Without the list, only the run's own copy says which points had a clock.
   const Path workload =
