@@ -66,3 +66,8 @@ def test_a_slow_addition_writes_the_present_members(cluster: Cluster) -> None:
                 pass
             held.close()
     assert "id = 4\n" in cluster.file.read_text()
+
+
+def test_a_padded_id_names_no_other_machine(cluster: Cluster) -> None:
+    for padded, meant in (("010", 10), ("009", 9)):
+        assert re.search(rf"node {meant}\b", cluster.run("machine", "drain", padded, check=False).stderr)

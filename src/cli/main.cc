@@ -29,6 +29,20 @@ void flush_output() {
     throw_errno("can't write to standard output");
 }
 
+/// CLI11 takes a number with a leading 0 for octal.
+void read_numbers_as_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string name = option->get_type_name();
+    const std::string type = name.substr(0, name.find(':'));
+    if (type != "INT" && type != "UINT" && type != "N") continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+      return text;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
+}
+
 int run(int argc, char** argv) {
   hold_standard_descriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("seamgrid"));
@@ -41,6 +55,7 @@ int run(int argc, char** argv) {
     if (*command->summary == '\0') options->group("");
     actions[options] = command->configure(*options);
   }
+  read_numbers_as_decimal(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
