@@ -160,6 +160,10 @@ class Parser {
     });
     instruction.counts.detectors = gate.sort == Sort::kDetector ? 1 : 0;
     instruction.counts.size += targets.size();
+    const auto is_chance = [](double value) { return value >= 0 && value <= 1; };
+    if ((gate.measures() || gate.sort == Sort::kNoise || gate.sort == Sort::kProductNoise) &&
+        !std::ranges::all_of(instruction.arguments, is_chance))
+      throw Error("a probability must be from 0 to 1");
     if (gate.sort != Sort::kObservable) return;
     const double index = instruction.arguments.size() == 1 ? instruction.arguments[0] : -1;
     if (index < 0 || index >= kMaxObservables || index != std::floor(index))

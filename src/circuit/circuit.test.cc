@@ -34,6 +34,8 @@ TEST(Circuit, IsReadAsUsersSaveIt) {
 TEST(Circuit, NamesTheLineAndTheCause) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"error(0.1) D0", "expected an instruction of a Stim circuit"},
+           {"M(-0.01) 0", "a probability must be"},
+           {"E(2) X0", "a probability must be"},
            {"CX 0", "the instruction takes pairs"},
            {"CX 1 1", "qubit 1 is paired with itself"},
            {"CX 1 rec[-1]", "the instruction can't take its target 2"},

@@ -95,6 +95,7 @@ std::span<const Link> Flood::start(Graph& graph, InstructionSet instructions,
 }
 
 void Flood::find_couples(std::span<const Vertex> defects) {
+  if (defects.empty()) return;
   const size_t end = defects.size() + 1;
   uint32_t* const choices = found_.room(3 * end);
   PlaceId* const chosen = choices + end;
