@@ -1,5 +1,6 @@
 """A length that could give wrong answers is refused, but a stream that has it opens."""
 
+import re
 import subprocess
 import uuid
 from pathlib import Path
@@ -10,6 +11,7 @@ import stim
 
 import seamgrid as sg
 from harness import release
+from seamgrid.circuits import modular_memory
 from test_circuit_meaning import tossed_memory
 from test_soft_readout import unreset_repetition_code
 
@@ -61,3 +63,28 @@ with client.open_device({name!r}, {circuit!r}, rounds_per_shot={length}) as old:
     events = longer.compile_m2d_converter().convert(measurements=bits[1:], append_observables=False)
     assert np.array_equal([each.prediction for each in updates], sg.Decoder(longer).decode_batch(events))
     assert all(each.failed and not each.final.any() for each in updates)
+
+
+def test_a_longer_models_rounds_give_its_shots_or_are_refused(cluster_file: Path) -> None:
+    short, client = unreset_repetition_code(25), sg.Cluster(cluster_file)
+    right, wrong = (sg.Model.from_stim_circuit(unreset_repetition_code(n)).rounds for n in (101, 100))
+    device = sg.Device(short, rounds_per_shot=right)
+    device.end_shot(unreset_repetition_code(101).compile_sampler().sample(1)[0])
+    with pytest.raises(sg.Error, match="the model that it came from"):
+        sg.Device(short, rounds_per_shot=wrong)
+    for source in short, sg.Model.from_stim_circuit(short):
+        client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=right)
+        with pytest.raises(sg.Error, match="the model that it came from"):
+            client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=wrong)
+
+
+def test_a_circuit_without_coordinates_keeps_its_own_length_or_is_refused() -> None:
+    small, large = (
+        stim.Circuit(
+            re.sub(r"DETECTOR\(.*\)", "DETECTOR", str(modular_memory(distance=d, rounds=25, p_bulk=0.001)))
+        )
+        for d in (3, 5)
+    )
+    sg.Device(large, rounds_per_shot=25).end_shot(large.compile_sampler().sample(1)[0])
+    with pytest.raises(sg.Error, match=r"has 26 rounds.*only 25"):
+        sg.Device(small, rounds_per_shot=25)

@@ -171,10 +171,10 @@ class DeviceStream:
 class ShotLength:
     def __init__(self, rounds: int, /) -> None: ...
     @staticmethod
-    def in_model_rounds(rounds: int, /) -> ShotLength: ...
+    def in_model_rounds(rounds: int, detectors: int | None, /) -> ShotLength: ...
 
-def check_counts_passes(
-    client: Client, name: StreamName, model: Model, length: int, in_pass: int, is_circuit: bool, /
+def check_length_is_clear(
+    client: Client, name: StreamName, model: Model, length: ShotLength, in_pass: int, is_circuit: bool, /
 ) -> None: ...
 
 class Device(DeviceStream):

@@ -12,7 +12,7 @@ from seamgrid import _core
 from seamgrid._core import Error
 from seamgrid._padded_model import PaddedModel
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
-from seamgrid._shot_length import check_counts_passes
+from seamgrid._shot_length import check_length_is_clear
 from seamgrid.consumer import Consumer
 from seamgrid.device import Device, _Destination
 from seamgrid.model import ENDLESS, Model
@@ -78,10 +78,6 @@ class Cluster(SavedOnLeaving):
                 if circuit is None
                 else Model.from_stim_circuit(circuit)
             )
-            if rounds_per_shot is not None:
-                check_counts_passes(
-                    self._handle, _core.StreamName(user, name), rounds_per_shot, source, model
-                )
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
         length = model.rounds if rounds_per_shot is None else rounds_per_shot
@@ -90,6 +86,8 @@ class Cluster(SavedOnLeaving):
             raise Error(
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
+        if rounds_per_shot is not None:
+            check_length_is_clear(self._handle, _core.StreamName(user, name), length, source, model)
         if isinstance(model, PaddedModel) and length != model.rounds:
             # An earlier release may have stored such a stream, whose producer sends those nodes itself.
             if not self._handle.has_stream(_core.StreamName(user, name)):

@@ -18,6 +18,8 @@ ENDLESS = 0
 class ModelRounds(int):
     """A length that is known to count a model's rounds, and not a circuit's."""
 
+    detectors: int | None = None  #: In that model's shots.
+
 
 class Model:
     """A decoding graph, folded so that its size doesn't depend on the number of rounds. It can be pickled."""
@@ -43,7 +45,9 @@ class Model:
     @property
     def rounds(self) -> int:
         """The length of the shots that it was compiled for."""
-        return ModelRounds(self._compiled.source_length)
+        rounds = ModelRounds(self._compiled.source_length)
+        rounds.detectors = self._compiled.first_detector(rounds, rounds)
+        return rounds
 
     @property
     def num_detectors(self) -> int:

@@ -36,8 +36,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
-    if (wanted.is_bare)
-      device::check_counts_passes(options.cluster, options.stream, model, wanted.rounds,
+    device::check_length_is_clear(options.cluster, options.stream, model, wanted,
                                   device::detectors_in_pass(circuit), /*is_circuit=*/true);
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);
@@ -62,8 +61,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
 Device::Device(std::string_view circuit, const Model& model, const DeviceOptions& options,
                std::optional<ShotLength> rounds_per_shot, std::optional<std::string_view> soft_dem,
                bool keeps_windows)
-    : DeviceStream(make_core(circuit, model, options,
-                             rounds_per_shot.value_or(ShotLength::in_model_rounds(model.source_length())),
+    : DeviceStream(make_core(circuit, model, options, rounds_per_shot.value_or(ShotLength::of(model)),
                              soft_dem, keeps_windows)) {
   if (soft_dem)
     core_->with_converter<CircuitConverter>([&](auto& converter) { converter.soft()->suit(this->model()); });

@@ -1,8 +1,29 @@
 #include "device/shot_length.h"
 
+#include <algorithm>
+
 #include "protocol/messages.h"
 
 namespace seamgrid::device {
+namespace {
+
+/// Empty if the loop's user and the model count alike.
+std::string doubt_about_passes(const Model& model, uint64_t in_pass, bool is_circuit) {
+  const auto [head, period, tail] = model.folding();
+  const Round own = model.source_length();
+  if (in_pass == 0 || period == 0 || !model.allows_length(own + period)) return {};
+  const uint64_t in_period = model.first_detector(head + period, own) - model.first_detector(head, own);
+  const double passes = static_cast<double>(in_period) / period / static_cast<double>(in_pass);
+  if (passes > 1 || (passes < 1 && is_circuit))
+    return fmt::format("each of this model's {} rounds holds {:g} passes of the loop", own, passes);
+  // Without coordinates, the few detectors at one end may get a round of their own.
+  const bool has_times = std::ranges::count(model.kind(own - 1, own).layers, 1) != 0;
+  const Round filled = (model.first_detector(own, own) + in_pass / 2) / in_pass;
+  if (has_times || !is_circuit || own <= filled) return {};
+  return fmt::format("this model has {} rounds, though its circuit's detectors fill only {}", own, filled);
+}
+
+}  // namespace
 
 void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
                           const std::string& refusal) {
@@ -16,20 +37,29 @@ void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& 
   if (cluster == nullptr || !cluster->check_stream(name, check)) throw Error("{}", refusal);
 }
 
-void check_counts_passes(Client* cluster, const StreamName& name, const Model& model, Round length,
-                         uint64_t in_pass, bool is_circuit) {
-  const auto [head, period, tail] = model.folding();
-  const Round own = model.source_length();
-  if (length == kEndless || in_pass == 0 || period == 0 || !model.allows_length(own + period)) return;
-  const uint64_t in_period = model.first_detector(head + period, own) - model.first_detector(head, own);
-  const double passes = static_cast<double>(in_period) / period / static_cast<double>(in_pass);
-  if (passes == 1 || (passes < 1 && !is_circuit)) return;
-  refuse_unless_stored(cluster, name, model, length,
-                       fmt::format("each of this model's {} rounds holds {:g} passes of the loop, so "
-                                   "`rounds_per_shot={}` could count either. Give a "
-                                   "circuit of the length that you want, or the `rounds` of its `Model`, or "
-                                   "in C++ `ShotLength::in_model_rounds`",
-                                   own, passes, length));
+void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
+                           const ShotLength& length, uint64_t in_pass, bool is_circuit) {
+  const Round rounds = length.rounds;
+  if (rounds == kEndless || !model.allows_length(rounds)) return;
+  const uint64_t detectors = model.first_detector(rounds, rounds);
+  if (length.detectors.value_or(detectors) != detectors) {
+    refuse_unless_stored(
+        cluster, name, model, rounds,
+        fmt::format(
+            "at `rounds_per_shot={}` this model's shots have {} detectors, but those of the model that it "
+            "came from have {}. "
+            "Give a circuit of the length that you want, or one that lacks only whole rounds of its model",
+            rounds, detectors, *length.detectors));
+  }
+  if (const std::string doubt = length.is_bare ? doubt_about_passes(model, in_pass, is_circuit) : "";
+      !doubt.empty()) {
+    refuse_unless_stored(
+        cluster, name, model, rounds,
+        fmt::format(
+            "{}, so `rounds_per_shot={}` could count either. Give a circuit of the length that you want, "
+            "or the `rounds` of its `Model`, or in C++ `ShotLength::of` that",
+            doubt, rounds));
+  }
 }
 
 }  // namespace seamgrid::device

@@ -8,15 +8,23 @@ namespace seamgrid {
 struct ShotLength {
   /// A bare number is refused where it could count either.
   ShotLength(Round given) : rounds(given) {}  // NOLINT(google-explicit-constructor)
-  /// For the `source_length` of the longer circuit's model, say.
-  static ShotLength in_model_rounds(Round rounds) {
+  /// A round may hold several passes, so two circuits may have as many rounds. Their `detectors` tell them
+  /// apart.
+  static ShotLength in_model_rounds(Round rounds, std::optional<uint64_t> detectors = {}) {
     ShotLength length(rounds);
     length.is_bare = false;
+    length.detectors = detectors;
     return length;
+  }
+  /// That of the circuit which this model was compiled from.
+  static ShotLength of(const Model& model) {
+    const Round own = model.source_length();
+    return in_model_rounds(own, model.first_detector(own, own));
   }
 
   Round rounds;
   bool is_bare = true;
+  std::optional<uint64_t> detectors;
 };
 
 namespace device {
@@ -26,11 +34,11 @@ namespace device {
 void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
                           const std::string& refusal);
 
-/// For a bare length, and a loop with so many detectors in a pass: it does that unless a pass is one of the
-/// model's rounds. Stim folds an error model's loop as it likes, so only a circuit's pass counts if it has
-/// several.
-void check_counts_passes(Client* cluster, const StreamName& name, const Model& model, Round length,
-                         uint64_t in_pass, bool is_circuit);
+/// Does that if the model's shots of this length may not be those that are meant. Its source's loop has
+/// `in_pass` detectors in a pass, or 0 if that isn't known. Stim folds an error model's loop as it likes, so
+/// a circuit's counts for more.
+void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
+                           const ShotLength& length, uint64_t in_pass, bool is_circuit);
 
 }  // namespace device
 }  // namespace seamgrid

@@ -107,8 +107,8 @@ void bind_device(nb::module_& module) {
   bind_soft_decoder(module);
   nb::class_<ShotLength>(module, "ShotLength")
       .def(nb::init<Round>())
-      .def_static("in_model_rounds", &ShotLength::in_model_rounds);
-  module.def("check_counts_passes", &device::check_counts_passes, WithoutGil());
+      .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none());
+  module.def("check_length_is_clear", &device::check_length_is_clear, WithoutGil());
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
       .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<ShotLength>,
