@@ -1,5 +1,6 @@
 """No earlier block's outcome passes for that of one which a seal cut off, whoever sealed or read it."""
 
+import asyncio
 import json
 import subprocess
 import uuid
@@ -108,3 +109,19 @@ def test_an_old_outcome_that_lacked_a_flip_isnt_given_again(cluster_file: Path) 
     reading = "while all(each.observable != 0 for each in run.read().outcomes): pass\nrun.confirm(b'')"
     stream.run_old_release(ONE_PEEK[:3], reading)
     assert stream.answers(0) == {"sealed"}
+
+
+def test_a_seal_ends_the_wait_for_an_outcome_of_a_shot_without_rounds() -> None:
+    cycle = stim.Circuit("X_ERROR(0.02) 0 1 \n MZZ(0.02) 0 1 \n DETECTOR rec[-1] rec[-2]")
+    blocks = {"start": stim.Circuit("M 2 \n OBSERVABLE_INCLUDE(0) rec[-1] \n MPAD 0"), "end": cycle * 4}
+    run = seamgrid.Program(blocks, after={"start": ["end"]}).open()
+    run.append("start", [0, 0])
+
+    async def wait() -> None:
+        waiting = asyncio.create_task(run.observable(0))
+        await asyncio.sleep(0)
+        run.seal()
+        await asyncio.wait_for(waiting, 60)
+
+    with pytest.raises(seamgrid.Error, match="was sealed"):
+        asyncio.run(wait())

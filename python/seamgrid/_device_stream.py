@@ -3,8 +3,8 @@
 import asyncio
 import os
 import weakref
-from collections.abc import AsyncIterator, Iterator
-from typing import NamedTuple, get_args
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import NamedTuple, TypeVar, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from seamgrid import _core
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid.producer import BacklogFull, WhenFull
+
+_Result = TypeVar("_Result")
 
 
 class Outcome(NamedTuple):
@@ -125,10 +127,14 @@ class DeviceStream(SavedOnLeaving):
 
     async def read_async(self) -> Update | None:
         """`read` for asyncio. If it is cancelled, as by a timeout, it takes nothing."""
+        return await self._when_ready(self.poll)
+
+    async def _when_ready(self, attempt: Callable[[], _Result | None]) -> _Result | None:
+        """None once the stream is finished. If `attempt` gives None, it must have read all that was ready."""
         if self._is_awaited:
             raise _core.Error("another task is already waiting for this device's next update")
         loop, descriptor = asyncio.get_running_loop(), self._handle.descriptor()
-        while (update := self._next(0)) is None and not self.finished:
+        while (result := attempt()) is None and not self.finished:
             readable = asyncio.Event()
             loop.add_reader(descriptor, readable.set)
             self._is_awaited = True
@@ -137,7 +143,7 @@ class DeviceStream(SavedOnLeaving):
             finally:
                 self._is_awaited = False
                 loop.remove_reader(descriptor)
-        return update
+        return result
 
     def __iter__(self) -> Iterator[Update]:
         return iter(self.read, None)

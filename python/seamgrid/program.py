@@ -139,9 +139,15 @@ class ProgramRun(DeviceStream):
 
     async def observable(self, observable: int) -> bool:
         """Waits for `outcome`. That may take `program.lookahead` more rounds, so keep appending meanwhile."""
-        while (value := self._outcome(observable)) is None:
-            if not await self.read_async():
-                raise Error(f"the run was closed before observable {observable} was final")
+
+        def attempt() -> bool | None:
+            self.outcome(observable)
+            return self._outcome(observable)  # That may have taken the sign of a seal, which gives no update.
+
+        if (value := self._outcome(observable)) is None and (
+            value := await self._when_ready(attempt)
+        ) is None:
+            raise Error(f"the run was closed before observable {observable} was final")
         return value
 
     def _outcome(self, observable: int) -> bool | None:

@@ -203,6 +203,7 @@ bool Core::seal(bool and_close, Duration timeout) {
   if (!is_dropping_) outbox_->seal();
   const bool was_closed = std::exchange(is_closed_, is_closed_ || and_close);
   lock.unlock();
+  on_readable();  // An outcome that is awaited may now never come.
   const auto is_sealed = [this] {
     const std::lock_guard again(writing_);
     return knows_end();
