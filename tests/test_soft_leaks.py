@@ -66,3 +66,20 @@ def test_a_soft_stream_resumes_at_a_length_that_has_other_windows(cluster_file: 
             size = 2 * rounds + 3
             device.append_measurements(np.zeros(size, bool), flip_probabilities=np.full(size, 0.1))
             assert device.position == (shot + 1, 0)
+
+
+def test_a_dead_ancilla_costs_no_distance() -> None:
+    code = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=7,
+        rounds=100,
+        after_clifford_depolarization=0.004,
+        before_measure_flip_probability=0.002,
+    )
+    circuit = stim.Circuit(str(code).replace("MR ", "X_ERROR(0.5) 5 \n MR "))
+    events, flips = circuit.compile_detector_sampler(seed=1).sample(30_000, separate_observables=True)
+    own, theirs = (
+        (decoder.decode_batch(events) != flips).sum()
+        for decoder in (Decoder(circuit), pymatching.Matching.from_stim_circuit(circuit))
+    )
+    assert own <= 1.3 * theirs + 5

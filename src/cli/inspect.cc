@@ -35,7 +35,8 @@ void print_window(const Model& model) {
   }
   fmt::print("endless      {}\n", model.allows_length(kEndless) ? "allowed" : "not allowed");
   if (model.is_matched())
-    fmt::print("half-passes  by exact matching, not union-find, since most edges end in hubs\n");
+    fmt::print(
+        "half-passes  by exact matching, not union-find, since most edges end in hubs or a check is dead\n");
 }
 
 void print_grids(const Model& model, uint32_t units) {

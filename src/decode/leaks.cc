@@ -3,10 +3,11 @@
 #include <map>
 #include <utility>
 
+#include "model/hubs.h"
+
 namespace seamgrid {
 
 bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges) {
-  constexpr int kNearlyFree = 2 * kMinWeight;
   if (model.version() != kRevisedVersion) return false;
   std::map<DetectorIndex, uint32_t> ending_at;
   for (Round round = first; const std::span<const uint32_t> items : shifts) {

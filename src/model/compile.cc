@@ -201,7 +201,7 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
     const Windowing windowing = draft.windowing;
     NoisyModel compiled = std::move(draft);
     const bool changes_windows = windowing != compiled.model.windowing();
-    Model model = matched_if_mostly_hubs(compiled.model);
+    Model model = matched_if_needed(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
     compiled.model = revised_if_backers_are_far(model);
     return compiled;

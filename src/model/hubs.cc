@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <map>
+#include <utility>
 
 #include "model/stored_form.h"
 
@@ -45,10 +46,30 @@ bool is_mostly_hubs(const Model& model) {
   return lead > 0;
 }
 
+/// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
+bool has_dead_check(const Model& model) {
+  constexpr uint32_t kLongPath = 16;
+  const auto [head, period, tail] = model.folding();
+  const Round length = period != 0 ? kEndless : head;
+  std::map<DetectorIndex, uint32_t> ending_at;
+  for (Round round = 0; round < head + (period != 0 ? period + kLongPath : 0); round++) {
+    std::map<DetectorIndex, uint32_t> before = std::exchange(ending_at, {});
+    for (const Edge& edge : present_edges(model.kind(round, length))) {
+      if (edge.weight > kNearlyFree || edge.far != Far::kNextRound) continue;
+      uint32_t& edges = ending_at[edge.to];
+      edges = std::max(edges, before[edge.from] + 1);
+      if (edges == kLongPath) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
-Model matched_if_mostly_hubs(const Model& model) {
-  return is_mostly_hubs(model) ? with_version(model, kMatchedVersion).with_former(model) : model;
+bool needs_matching(const Model& model) { return is_mostly_hubs(model) || has_dead_check(model); }
+
+Model matched_if_needed(const Model& model) {
+  return needs_matching(model) ? with_version(model, kMatchedVersion).with_former(model) : model;
 }
 
 bool half_passes_match(const Model& model) {

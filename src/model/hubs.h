@@ -7,9 +7,14 @@ namespace seamgrid {
 /// A detector with more neighbours is a *hub*.
 constexpr uint32_t kMostNeighboursOfNoHub = 14;
 
-/// Union-find makes up to several times matching's errors where most edges end in hubs (journal/hubs.md). So
-/// such a model gets kMatchedVersion, with itself as its `former`. Any other is returned as it is.
-Model matched_if_mostly_hubs(const Model& model);
+/// An edge in time that weighs no more is a check that tells nothing.
+constexpr Weight kNearlyFree = 2 * kMinWeight;
+
+/// Union-find makes several times matching's errors where most edges end in hubs (journal/hubs.md), or a
+/// check is dead.
+bool needs_matching(const Model& model);
+/// Such a model gets kMatchedVersion, with itself as its `former`. Any other is returned as it is.
+Model matched_if_needed(const Model& model);
 
 /// They do if it `is_matched`, and under kSteeredVersion if most edges end in hubs.
 bool half_passes_match(const Model& model);

@@ -46,7 +46,9 @@ void widen(const Model& model, uint32_t doublings, ModelHeader& header) {
 Model revised(const Model& model, ShiftEffects effects) {
   ModelHeader header = header_of(model);
   header.version = kRevisedVersion;
-  header.revised = {.is_matched = half_passes_match(model), .shifts_offers = effects.on_offers};
+  header.revised = {
+      .is_matched = model.version() == kSteeredVersion ? needs_matching(model) : model.is_matched(),
+      .shifts_offers = effects.on_offers};
   if (effects.on_windows) widen(model, effects.doublings, header);
   Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
   std::memcpy(bytes.data(), &header, sizeof header);
