@@ -84,3 +84,16 @@ def test_a_programs_rounds_keep_the_choices_of_their_own_noise(cluster_file: Pat
 def test_new_noise_that_is_a_logical_gate_is_refused() -> None:
     with pytest.raises(Error, match=r"across 0\.5"):
         two_bits().with_noise({"idle": cycle(0.02, 0.001) * 8 + stim.Circuit("E(0.9) X0 X1")})
+
+
+def test_any_erased_result_is_corrected_though_the_circuit_reads_without_noise() -> None:
+    circuit = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=2, rounds=4, after_clifford_depolarization=0.001
+    )
+    erased = np.eye(circuit.num_measurements, dtype=bool)
+    bits = circuit.without_noise().compile_sampler(seed=1).sample(len(erased)) ^ erased
+    events, flips = circuit.compile_m2d_converter().convert(measurements=bits, separate_observables=True)
+    chances = np.where(erased, 0.5, 1e-6)
+    assert np.array_equal(
+        Decoder(circuit).decode_batch(events, measurement_flip_probabilities=chances), flips
+    )

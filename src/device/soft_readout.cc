@@ -203,7 +203,9 @@ class SoftReadout::Planner {
     if (result.detectors.empty()) return {};
     ResultEdges::Found found = finder.find(result);
     const std::vector<SlabEdge>& edges = found.edges;
-    const bool is_soft = result.chance != 0 || edges.size() == 1;
+    const bool is_soft = result.chance != 0 || std::ranges::all_of(edges, [&](SlabEdge edge) {
+                           return backing_parts(edge, edges) == 0;
+                         });
     if (result.chance > 0.5) {
       note_flaw(measurement, "it is likelier wrong than right. Invert it");
     } else if (result.is_ambiguous) {
