@@ -143,3 +143,10 @@ def test_a_consumers_model_takes_any_piece_of_a_circuit_with_perfect_readout(clu
     for size in 20, 2:
         producer.append(np.zeros(size, bool))
     assert (producer.position.shot, producer.next_detector) == (1, 0)
+
+
+def test_a_stream_of_ratios_takes_no_other_weights(cluster_file: Path) -> None:
+    client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
+    client.open_producer(name, sg.Decoder(CHECKS, [9] + [1] * 24).model)
+    with pytest.raises(sg.Error, match="model"):
+        client.open_producer(name, sg.Decoder(np.hstack([CHECKS, CHECKS[:, :1]]), [1] * 24 + [9, 9]).model)

@@ -264,7 +264,8 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(
     for (const Model* former = model.former(); former != nullptr; former = former->former()) {
       if (former->id() == existing->model_id) return open_older(*former);
     }
-    if (existing->rule_version < model.version()) {
+    // No earlier release had other ratios for the same graph, and those comparisons don't see them.
+    if (existing->rule_version < model.version() && !model.has_ratios()) {
       const auto stored = model_of_stream(*state(), *existing, timeout);
       if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))
         return open_older(stored->model);
