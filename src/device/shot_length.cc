@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/producer.h"
 #include "protocol/messages.h"
 
 namespace seamgrid::device {
@@ -27,7 +28,9 @@ std::string doubt_about_passes(const Model& model, uint64_t in_pass, bool is_cir
 
 void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
                           const std::string& refusal) {
+  bool has_looked = false;
   const auto check = [&](const wire::Glance& glance) {
+    has_looked = true;
     // An endless shot has some length once it has ended. If that is the circuit's own, the stream opens with
     // that.
     if (!glance.last || (length == kEndless ? glance.last->shot_length == model.source_length()
@@ -35,6 +38,10 @@ void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& 
       throw Error("{}", refusal);
   };
   if (cluster == nullptr || !cluster->check_stream(name, check)) throw Error("{}", refusal);
+  if (has_looked) return;
+  // Nodes of an earlier release tell only the stream's producer.
+  const Model stored = cluster->open_consumer(name)->model();
+  check({.last = cluster->open_producer_handle(name, stored, {})->last()});
 }
 
 void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
