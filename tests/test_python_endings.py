@@ -35,7 +35,9 @@ def test_ctrl_c_loses_no_flips_of_measurements_that_were_taken(make_cluster) -> 
                 while True:
                     flips.append(producer.append_measurements(rows))
             except KeyboardInterrupt:
-                print(sum(map(len, flips)) - producer.position.shot, flush=True)
+                flips.append(producer.flips_from(sum(map(len, flips))))
+            _, true = circuit.compile_m2d_converter().convert(measurements=rows, separate_observables=True)
+            print((np.vstack(flips) != np.resize(true, (producer.position.shot, 1))).sum(), flush=True)
             os._exit(0)
 
         rows = circuit.compile_sampler(seed=1).sample(200_000)

@@ -50,6 +50,7 @@ class Producer(SavedOnLeaving):
         self.model = model
         self._handle = core
         self._circuit = circuit
+        self._latest_flips: tuple[int, NDArray[np.bool_]] = 0, np.zeros((0, model.num_observables), np.bool_)
 
     @property
     def rounds_per_shot(self) -> int:
@@ -109,8 +110,7 @@ class Producer(SavedOnLeaving):
         """Appends a row of raw measurements for each shot, converted as `stim m2d` does.
 
         Rows are booleans, or bit-packed `uint8`. They start at shot `position.shot`, as in `append_shots`.
-        Returns each shot's measured observable flips, which the predictions should equal. Once it has taken
-        the shots, Ctrl-C takes effect only after it has returned those.
+        Returns each shot's measured observable flips, which the predictions should equal.
         """
         converter = self._converter
         try:
@@ -123,10 +123,16 @@ class Producer(SavedOnLeaving):
         except ValueError as error:
             raise Error(str(error)) from None
         flips = unpack(observables, self.model.num_observables).view(np.bool_)
-        # Python looks for Ctrl-C after a call, but not between an operator and the caller.
-        if refusal := self._handle << as_bytes(events, dimensions=2):
-            raise _backlog_full(refusal)
+        self._latest_flips = self.position.shot, flips
+        self.append_shots(events, bit_packed=True)
         return flips
+
+    def flips_from(self, shot: int) -> NDArray[np.bool_]:
+        """Those of the shots up to `position` that the last `append_measurements` took, even if it raised."""
+        (first, flips), end = self._latest_flips, self.position.shot
+        if shot != end and not first <= shot < end <= first + len(flips):
+            raise Error(f"the last `append_measurements` didn't take the shots from {shot} up to {end}")
+        return flips[shot - first : end - first]
 
     def end_shot(self, detection_events: ArrayLike = ()) -> None:
         """Appends the rest of the shot, its data readout included. That fixes an endless shot's length."""

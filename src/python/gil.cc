@@ -42,17 +42,6 @@ void check_interrupt() {
   if (raised) throw Interrupted();
 }
 
-void put_off_interrupt() {
-  const auto raise = [](void* error) {
-    delete static_cast<nanobind::error_scope*>(error);
-    return -1;
-  };
-  auto* const error = new nanobind::error_scope;
-  if (Py_AddPendingCall(raise, error) == 0) return;
-  raise(error);
-  throw Interrupted();
-}
-
 void wait_without_raising(const std::function<void()>& wait) noexcept {
   const nanobind::error_scope exception_under_way;
   {

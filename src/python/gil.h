@@ -30,9 +30,6 @@ class GilReleased {
 /// thread calls it within a `GilReleased`, and it is cheap to call often. Hold no lock.
 void check_interrupt();
 
-/// After `Interrupted`: clears the handler's exception, and raises it when Python next looks for signals.
-void put_off_interrupt();
-
 /// For a destructor or an exit, which can't raise: `wait` runs without the GIL, and a Ctrl-C that ends it
 /// takes effect afterwards.
 void wait_without_raising(const std::function<void()>& wait) noexcept;

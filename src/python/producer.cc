@@ -79,19 +79,6 @@ class ArrayProducer {
     return add(bytes_in(shots), [&](const auto& last) { return cutter_.cut_shots(last, rows.size(), row); });
   }
 
-  /// For a caller with a result that must not be lost. Once the shots are taken, it returns even after
-  /// Ctrl-C.
-  std::optional<Refusal> append_packed_and_return(const ByteRows& shots) {
-    const uint64_t before = cuts_taken_;
-    try {
-      return append_shots(shots, BitRows::Packing::kEightBitsAByte);
-    } catch (const Interrupted&) {
-      if (cuts_taken_ == before) throw;
-      put_off_interrupt();
-      return std::nullopt;
-    }
-  }
-
   bool flush(Seconds timeout) const {
     return recheck(timeout) && wait_for(timeout, [&](Duration time) { return handle().flush(time); });
   }
@@ -219,7 +206,6 @@ class ArrayProducer {
   void take(EventCutter::Cut cut) {
     handle().take(cut.batches, cut.held.size());
     held_ = std::move(cut.held);
-    cuts_taken_++;
   }
 
   std::optional<OwnedHandle<ProducerHandle>> producer_;
@@ -229,7 +215,6 @@ class ArrayProducer {
   const uint64_t measurements_;
   Bytes held_;  ///< Invariant: these events follow the handle's last batch.
   Bytes scratch_;
-  uint64_t cuts_taken_ = 0;
   bool busy_ = false;
 };
 
@@ -268,7 +253,6 @@ void bind_producer(nb::module_& module) {
       .def("model", [](const ArrayProducer& self) { return self.cutter().model(); })
       .def("append", &ArrayProducer::append)
       .def("append_shots", &ArrayProducer::append_shots)
-      .def("__lshift__", &ArrayProducer::append_packed_and_return)
       .def("end_shot", &ArrayProducer::end_shot)
       .def("flush", &ArrayProducer::flush, nb::arg().none())
       .def("seal", &ArrayProducer::seal, nb::arg().none(), nb::arg("and_close"))
