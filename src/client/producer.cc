@@ -256,6 +256,8 @@ std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>
     if (refusals.empty() || responses.size() - refusals.size() >= majority) return std::nullopt;
     if (refusals.size() >= majority) break;
   }
+  request.room = wire::RoomWanted{};  // The grants of a minority would keep others from theirs.
+  ask_replicas(thread_, replicas, request, 1, client_->options().check_interrupt);
   if (refusals[0].is_hopeless) {
     throw Error(
         "{}: this call's {} bytes can't be saved all or nothing, since they pass the {}. Append less at "

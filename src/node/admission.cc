@@ -182,14 +182,16 @@ void Admission::count(const Stream& stream, int64_t sign) {
     stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
 }
 
-bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes) const {
+bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user,
+                                  uint64_t of_node) const {
   const Account& user = stream.user->second;
   return stream.holding.unread_bytes + bytes <= limits_.stream.unread_bytes + kTrustedBytes &&
-         user.held.unread_bytes + bytes <= user.bounds.unread_bytes + kTrustedBytes &&
-         node_held_.unread_bytes + bytes <= node_bounds().unread_bytes;
+         user.held.unread_bytes + of_user + bytes <= user.bounds.unread_bytes + kTrustedBytes &&
+         node_held_.unread_bytes + of_node + bytes <= node_bounds().unread_bytes;
 }
 
-std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes) const {
+std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
+                                                  const std::map<StreamId, uint64_t>& granted) const {
   const Stream& stream = streams_.at(id);
   const uint64_t bound = std::min(limits_.stream.unread_bytes, stream.user->second.bounds.unread_bytes);
   // Some is left for what reading can't free, such as the last batch.
@@ -198,7 +200,14 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes) c
   if (bytes > most) return BoundReached{fmt::format("unread_bytes of one call ({})", most), {}, true};
   if (const std::optional<BoundReached> reached = judge(id, bytes))
     return BoundReached{reached->bound, reached->retry_after};
-  if (bytes <= kMaxBatchBytes || has_room_for_call(stream, bytes)) return std::nullopt;
+  uint64_t of_user = 0;
+  uint64_t of_node = 0;
+  for (const auto& [other, its_bytes] : granted) {
+    of_user += streams_.at(other).user == stream.user ? its_bytes : 0;
+    of_node += its_bytes;
+  }
+  if ((bytes <= kMaxBatchBytes && of_user == 0) || has_room_for_call(stream, bytes, of_user, of_node))
+    return std::nullopt;
   return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
 }
 

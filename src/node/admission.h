@@ -86,7 +86,9 @@ class Admission {
   std::optional<BoundReached> judge(StreamId id, uint64_t bytes, bool of_call = false) const;
   /// The same for several batches. They may pass the stream's and the user's bounds on unread bytes by
   /// kTrustedBytes.
-  std::optional<BoundReached> judge_call(StreamId id, uint64_t bytes) const;
+  /// What other streams were `granted`, and have yet to send, counts as held.
+  std::optional<BoundReached> judge_call(StreamId id, uint64_t bytes,
+                                         const std::map<StreamId, uint64_t>& granted = {}) const;
   /// Whether to take rounds which, says their sender, other replicas have admitted. What is taken while the
   /// stream would be refused counts against its user's `kTrustedBytes`, until it would be admitted again. No
   /// word takes a stream or its user further past their bounds on unread bytes than admission would.
@@ -139,7 +141,8 @@ class Admission {
   Bounds node_bounds() const {
     return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
   }
-  bool has_room_for_call(const Stream& stream, uint64_t bytes) const;
+  bool has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user = 0,
+                         uint64_t of_node = 0) const;
   static void forgive(Stream& stream);
   void count(const Stream& stream, int64_t sign);
   /// Whose bound on this measure stops the stream, with its value.

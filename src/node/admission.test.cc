@@ -53,7 +53,10 @@ TEST_F(AdmissionTest, ACallIsAdmittedWholeButOnlySoFarPastTheBounds) {
   constexpr uint64_t kMib = 1 << 20;
   Admission roomy{{.stream = {100, kMib}, .node = {1000, 1 << 30}}};
   roomy.add({.id = 1, .user = "ada"}, {400, 2 * kMib});
-  EXPECT_FALSE(roomy.judge_call(1, 17 * kMib));
+  roomy.add({.id = 2, .user = "ada"}, {400, 2 * kMib});
+  roomy.add({.id = 3, .user = "bob"}, {400, 2 * kMib});
+  EXPECT_FALSE(roomy.judge_call(1, 17 * kMib, {{2, 17 * kMib}, {3, 17 * kMib}}));
+  EXPECT_TRUE(roomy.judge_call(1, 17 * kMib, {{2, 17 * kMib + 1}}));
   EXPECT_TRUE(roomy.judge_call(1, UINT64_MAX).value_or(BoundReached{}).is_hopeless);
   roomy.hold(1, {.unread_bytes = 32 * kMib, .within_reserve = false});
   EXPECT_FALSE(roomy.judge_call(1, 1).value_or(BoundReached{.is_hopeless = true}).is_hopeless);

@@ -196,7 +196,16 @@ std::optional<roundlog::Refused> HeldStreams::grant_room(StreamId id, Round unti
   const auto found = streams_.find(id);
   if (found == streams_.end()) return std::nullopt;
   HeldStream& stream = *found->second;
-  std::optional<BoundReached> reached = admission_.judge_call(id, bytes);
+  constexpr Duration kLongestCall = 60s;  // Its client may have died.
+  std::erase_if(granted_at_, [&](const auto& grant) {
+    const auto other = streams_.find(grant.first);
+    return grant.first == id || other == streams_.end() || !is_in_call(*other->second) ||
+           loop_.now() - grant.second > kLongestCall;
+  });
+  std::map<StreamId, uint64_t> granted;
+  for (const auto& [other, at] : granted_at_) granted[other] = streams_.at(other)->granted_bytes;
+  std::optional<BoundReached> reached = bytes == 0 ? std::nullopt : admission_.judge_call(id, bytes, granted);
+  if (!reached) granted_at_[id] = loop_.now();
   stream.granted_until = until;
   stream.granted_bytes = reached ? 0 : bytes;
   return reached ? std::optional(refuse(stream, std::move(*reached))) : std::nullopt;

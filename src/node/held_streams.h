@@ -170,6 +170,7 @@ class HeldStreams {
   ReadyModels& models_;
   const Handlers handlers_;
   Admission admission_;
+  std::map<StreamId, Time> granted_at_;  ///< Of those that may be in a call.
   IdMap<std::shared_ptr<HeldStream>> streams_;
   /// Those with a model, and the temporary ones. The others cost no time. Each tick visits one of the groups.
   std::array<std::set<StreamId>, kTicksPerVisit> visited_;

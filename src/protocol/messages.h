@@ -136,7 +136,7 @@ struct Glance {
 /// Asks a replica to admit the stream's next batches as if they were one.
 struct RoomWanted {
   Round until = 0;
-  uint64_t bytes = 0;  ///< With each batch's overhead.
+  uint64_t bytes = 0;  ///< With each batch's overhead. 0 gives a grant back.
   SG_FIELDS(until, bytes)
 };
 
