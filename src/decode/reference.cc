@@ -130,7 +130,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
     auto edges = is_leaked || half_passes_match(model)
-                     ? match_half_pass(graph, weigh, own, check_in, its_reaches)
+                     ? match_half_pass(graph, weigh, own, check_in, its_reaches, is_leaked)
                      : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));

@@ -4,11 +4,16 @@
 #include <utility>
 
 #include "base/error.h"
+#include "decode/matching/free_edges.h"
 
 namespace seamgrid::matching {
 
 std::optional<std::span<const uint32_t>> Matcher::match(Graph& graph, InstructionSet instructions,
-                                                        std::span<const Vertex> defects) {
+                                                        std::span<const Vertex> defects,
+                                                        bool has_free_edges) {
+  edges_.clear();
+  std::vector<Vertex> left;
+  if (has_free_edges) defects = left = pair_by_free_edges(graph, defects, edges_);
   if (defects.size() >= Flood::kMostRegions) return std::nullopt;
   trees_ = defects_ = defects.size();
   regions_.assign(defects_ + 1, {});
@@ -31,7 +36,6 @@ std::optional<std::span<const uint32_t>> Matcher::match(Graph& graph, Instructio
     flood_.take(match.from < match.to ? match.path : kNone);
     if (id != defect) match_within(id, defect);
   }
-  edges_.clear();
   flood_.append_taken(edges_);
   return edges_;
 }

@@ -14,9 +14,10 @@ namespace seamgrid::matching {
 class Matcher {
  public:
   /// Names of the correction's edges, which are those that occur an odd number of times, until the next call.
-  /// Nothing if there is no correction, or past a limit of `Flood`.
+  /// Nothing if there is no correction, or past a limit of `Flood`. Say if an edge may weigh 0.
   std::optional<std::span<const uint32_t>> match(Graph& graph, InstructionSet instructions,
-                                                 std::span<const Vertex> defects);
+                                                 std::span<const Vertex> defects,
+                                                 bool has_free_edges = false);
   /// As the last match left it.
   const Flood& flood() const { return flood_; }
 

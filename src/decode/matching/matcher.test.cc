@@ -71,7 +71,7 @@ void expect_lightest_corrections(uint64_t lightest, uint64_t expected_hash) {
     uint64_t hash = 0;
     for (uint64_t seed = 0; seed < 5000; seed++) {
       SmallGraph graph(seed, lightest);
-      const auto names = matcher.match(graph, instructions, graph.defects);
+      const auto names = matcher.match(graph, instructions, graph.defects, lightest == 0);
       const int least = graph.least_weight();
       ASSERT_EQ(names.has_value(), least < kFar) << seed;
       if (!names) continue;
@@ -100,7 +100,7 @@ TEST(Matcher, FindsALightestCorrectionAndAlwaysTheSame) {
   expect_lightest_corrections(1, 3780466559390082507U);
 }
 
-TEST(Matcher, DoesSoWithFreeEdgesToo) { expect_lightest_corrections(0, 4697999682372391290U); }
+TEST(Matcher, DoesSoWithFreeEdgesToo) { expect_lightest_corrections(0, 7701256865546245246U); }
 
 }  // namespace
 }  // namespace seamgrid::matching

@@ -21,7 +21,7 @@ bool OnKernel::run(kernel::State& state, const HalfPass& pass, Weight discount) 
   // They come in the user's order, which must break no tie.
   if (!std::ranges::is_sorted(defects_, {}, &Vertex::position))
     std::ranges::sort(defects_, {}, &Vertex::position);
-  const auto names = matcher_.match(*this, state.tables->instructions, defects_);
+  const auto names = matcher_.match(*this, state.tables->instructions, defects_, discount != 0);
   if (!names) return false;
 
   uint32_t* const toggles = part.toggles.room(names->size());

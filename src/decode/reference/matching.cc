@@ -81,13 +81,13 @@ class SlabRows final : public matching::Graph {
 std::optional<std::vector<SlabEdge>> match_half_pass(const SlabGraph& graph, const Weigh& weigh,
                                                      std::span<const Vertex> defects,
                                                      const std::function<void()>& check_in,
-                                                     std::span<int64_t> reaches) {
+                                                     std::span<int64_t> reaches, bool has_free_edges) {
   SlabRows rows(graph, weigh, check_in);
   std::vector<matching::Vertex> in_order;
   for (const Vertex v : defects) in_order.push_back(rows.rows_of(v));
   std::ranges::sort(in_order, {}, &matching::Vertex::position);
   matching::Matcher matcher;
-  const auto names = matcher.match(rows, InstructionSet::kPortable, in_order);
+  const auto names = matcher.match(rows, InstructionSet::kPortable, in_order, has_free_edges);
   if (!names) return std::nullopt;
 
   std::map<std::pair<int64_t, EdgeIndex>, int64_t> weights;

@@ -10,6 +10,6 @@ namespace seamgrid::reference {
 std::optional<std::vector<SlabEdge>> match_half_pass(const SlabGraph& graph, const Weigh& weigh,
                                                      std::span<const Vertex> defects,
                                                      const std::function<void()>& check_in,
-                                                     std::span<int64_t> reaches);
+                                                     std::span<int64_t> reaches, bool has_free_edges);
 
 }  // namespace seamgrid::reference
