@@ -18,6 +18,10 @@ that is upgraded, and with an endless shot that is the whole stream. Stored data
 just those bytes there, and its stream must open whole. So must those of 843e18f and c689fd7a, whose Python marks nothing either. An option that names the writer would make each of their programs fail until it is edited.
 The observables could be found again only while the nodes still hold the shot's first round, which is for its first window or so.
 
+That option was then built too, as `open_consumer(cursor_by_python=True)`. The script passed, and the option opened the cursors of earlier releases' Python.
+But a Python consumer of 843e18f or c689fd7a that had stopped in mid-shot was refused until its program was edited. The manual promises that it may be run again, and that is plain use, so the fix was worse than the bug and wasn't kept.
+A node could tell 0.2.0's cursors by their missing field, but the nodes of both later releases have filled that in.
+
 **Way round:** Let the C++ program confirm the end of a shot, or any position once it is built against this release, before Python takes over.
 
 **Script:** `a_cpp_cursor_of_the_second_release_misleads_no_python_consumer`.

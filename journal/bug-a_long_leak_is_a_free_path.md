@@ -1,9 +1,15 @@
-# Soft input is inaccurate with very long leaks
+# Soft input was inaccurate with long leaks
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to soft input.
+**Found by:** a model that wrote none of the code, testing the fixes to soft input.
 
-One check that leaked for 200 rounds gave 333 errors, where PyMatching makes 13. Up to 20 rounds they are equal.
+**How it showed, and why:** One check that leaked for 200 rounds gave 333 errors, where PyMatching makes 13. Union-find pays a weight of 2 and a stride for each erased edge, so a cluster reaches the boundary before the leak's other end.
 
-**Cause, as read.** Probably that an erased result's edge weighs 2, and not 0.
+**Fix:** A window with a leak of 8 edges matches exactly, by weights from which that 2 is taken. The same shots give 13. It holds under version 6, so stored streams keep their edges.
+The matcher had taken a radius of 0 to mean that a defect is in no couple.
 
-**Test.** `tests/bugs/open/a_long_leak_is_a_free_path.py`.
+**What failed:** Each pair of a leak's defects made a nested blossom, as a tester found. One shot of 15,000 rounds at d=9 with four dead checks took 5.7 s. They are now paired first, and it takes 0.66 s.
+
+**Test:** `tests/test_soft_leaks.py`, `Shifts.MakeALongLeakAFreePath*`, `Matcher.DoesSoWithFreeEdgesToo` against brute force, and the script.
+
+**Cost:** Union-find took 0.01 s for that shot. The time still grows with the square of a leak's length: with eight checks dead for 15,000 rounds at d=15, a busy node took 32 s.
+`decode_batch` looks for leaks in two of every seven rounds.

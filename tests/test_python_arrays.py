@@ -150,3 +150,8 @@ def test_a_stream_of_ratios_takes_no_other_weights(cluster_file: Path) -> None:
     client.open_producer(name, sg.Decoder(CHECKS, [9] + [1] * 24).model)
     with pytest.raises(sg.Error, match="model"):
         client.open_producer(name, sg.Decoder(np.hstack([CHECKS, CHECKS[:, :1]]), [1] * 24 + [9, 9]).model)
+
+
+def test_ragged_rows_are_bad_input() -> None:
+    with pytest.raises(sg.Error, match="no array"):
+        sg.Decoder(CHECKS).decode_batch([[0], [0, 1]])

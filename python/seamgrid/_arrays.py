@@ -1,14 +1,23 @@
 """Conversions between users' arrays and the extension module's."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._core import Error, Packing
 
 
+def _as_array(values: ArrayLike) -> NDArray[Any]:
+    try:
+        return np.asarray(values)
+    except ValueError as error:
+        raise Error(f"the values are no array: {error}") from None
+
+
 def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.uint8]:
     """The values as contiguous bytes. Booleans and bytes that already are contiguous aren't copied."""
-    array = np.asarray(values)
+    array = _as_array(values)
     if dimensions is not None and array.ndim != dimensions:
         expected = "one shot" if dimensions == 1 else "a row for each shot"
         raise Error(f"the array has shape {array.shape}, but should have {dimensions} dimensions: {expected}")
@@ -21,13 +30,13 @@ def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.
 
 def for_stim(values: ArrayLike) -> NDArray[np.bool_ | np.uint8]:
     """Booleans, or bit-packed bytes. Stim misreads a true whose byte isn't 1."""
-    array = np.asarray(values)
+    array = _as_array(values)
     return array.view(np.uint8) != 0 if array.dtype == np.bool_ else array
 
 
 def as_chances(values: ArrayLike, *, dimensions: int) -> NDArray[np.floating]:
     """The values as contiguous floats of 32 or 64 bits. Those that already are aren't copied."""
-    array = np.asarray(values)
+    array = _as_array(values)
     if array.dtype.kind not in "iuf":
         raise Error(f"the flip probabilities are {array.dtype} values, but should be numbers from 0 to 0.5")
     if array.ndim != dimensions:
