@@ -55,6 +55,17 @@ def test_a_job_whose_shots_lack_room_goes_on_once_they_have_it(
     assert job.show()["state"] == "cancelled"
 
 
+def test_jobs_fail_that_a_lowered_limit_leaves_no_room(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1)
+    cluster.run("user", "limit", "default", "--streams", 12)
+    running, queued = (Job(cluster, Sweep(tmp_path, WHOLE_SHOTS, seconds=3600)) for _ in range(2))
+    wait_until(lambda: running.show()["started"])
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    for job, cause in (queued, "may now have 1048576"), (running, "the shot can't be finished"):
+        assert cause in cluster.run("job", "wait", job.id, check=False).stderr + job.show()["failure"]
+        assert job.show()["state"] == "failed"
+
+
 def test_a_run_keeps_the_room_that_an_earlier_release_gave_it(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

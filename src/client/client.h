@@ -73,6 +73,11 @@ class ShotSealed : public Error {
   using Error::Error;
 };
 
+/// The shot under way can't be finished within the bounds on unread bytes.
+class ShotLacksRoom : public Error {
+  using Error::Error;
+};
+
 /// Or there never was one of that name.
 class StreamDeleted : public Error {
   using Error::Error;

@@ -61,7 +61,7 @@ const ProducerHandle::Status& ProducerHandle::status_for_appending() {
   }
   if (is_hopeless(status)) {
     hopeless_cost_ = taken_cost_;
-    throw Error(
+    throw ShotLacksRoom(
         "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
         "seal the "
         "shot and use shorter shots or windows",

@@ -127,6 +127,7 @@ RunReport JobGenerator::report(RunTag tag, const Run& run) const {
     std::tie(own.backlog, own.lag_ms) = std::pair(run.pace.backlog, 1e3 * to_seconds(run.pace.lag));
     failures = run.share->failures();
     lost = run.share->lost_streams();
+    own.lacks_of_room = run.share->lacks_of_room();
   }
   if (failures.empty() && lost.empty() && own.failure.empty()) return own;
   std::set<std::set<NodeId>> told;  // One stream that it can't load stands for all with the same replicas.

@@ -83,6 +83,7 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
   return is_open();
 } catch (const Error& error) {
   spdlog::info("leaving {}: {}", name_, error.what());
+  if (dynamic_cast<const ShotLacksRoom*>(&error) != nullptr) lack_of_room_ = error.what();
   drop();
   return false;
 } catch (const std::exception& error) {
@@ -213,6 +214,7 @@ void JobStream::step(Time now) {
   const Offers offers = feeder_->offers(now);
   if (offers.is_own_trouble) return give_up(offers.obstacle);
   // Even a shot that has no room may get it, from the user's other streams or from a higher limit.
+  if (offers.lacks_room) throw ShotLacksRoom("{}", offers.obstacle);
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
   on_acknowledged(offers.acknowledged);
   owed_from_ = offers.owed_from;

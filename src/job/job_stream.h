@@ -82,6 +82,8 @@ class JobStream {
   /// Once it is over: whether `recover` has lost what the stream had counted, so that nobody can go on with
   /// it.
   bool is_lost() const { return is_lost_; }
+  /// Once it is over: the `ShotLacksRoom` for which it let go, or "".
+  const std::string& lack_of_room() const { return lack_of_room_; }
   bool has_delivered() const { return checker_ && checker_->deliveries().position.round > resumed_at_; }
 
  private:
@@ -159,6 +161,7 @@ class JobStream {
   Round resumed_at_ = 0;
   std::string trouble_;
   bool is_lost_ = false;
+  std::string lack_of_room_;
   StreamsPace pace_;
   Round end_ = 0;  ///< Fixed from kDraining on.
   std::optional<Time> vacant_since_ =

@@ -243,6 +243,15 @@ std::set<StreamId> RunShare::lost_streams() const {
   return lost_;
 }
 
+std::map<std::string, std::string> RunShare::lacks_of_room() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::string> reasons;
+  for (const auto& [user, lack] : lacks_of_room_) {
+    if (Clock::now() < lack.first + JobPolicy::kTellLackOfRoomFor) reasons[user] = lack.second;
+  }
+  return reasons;
+}
+
 uint32_t RunShare::open_streams() const {
   const std::lock_guard lock(mutex_);
   return std::ranges::count_if(streams_, [](const auto& each) { return each.second->stream.is_open(); });
@@ -344,6 +353,8 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
     const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
     trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
   }
+  if (!stream.lack_of_room().empty())
+    lacks_of_room_[run_->streams[index].name.user] = {Clock::now(), stream.lack_of_room()};
   if (stream.is_lost()) {
     lost_.insert(held->id);
     troubles_[index] = {.until = Clock::now() + JobPolicy::kLeaveAfterTrouble.first};

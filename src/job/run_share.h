@@ -31,6 +31,7 @@ class RunShare final : public Share {
   double least_age(uint32_t stream, Round cursor) const override;
   std::map<uint32_t, std::string> failures() const override;
   std::set<StreamId> lost_streams() const override;
+  std::map<std::string, std::string> lacks_of_room() const override;
   uint32_t open_streams() const override;
   StreamsPace take_pace() override;
 
@@ -104,6 +105,7 @@ class RunShare final : public Share {
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
   std::map<uint32_t, Trouble> troubles_;
   std::set<StreamId> lost_;
+  std::map<std::string, std::pair<Time, std::string>> lacks_of_room_;  ///< Each user's last.
   std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.
   Look untold_;                                      ///< Only what is told once.
   bool is_hurrying_ = false;

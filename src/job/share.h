@@ -81,6 +81,8 @@ class Share {
   virtual std::map<uint32_t, std::string> failures() const = 0;
   /// See `JobStream::is_lost`. They may have been replaced since.
   virtual std::set<StreamId> lost_streams() const { return {}; }
+  /// By user: why a stream has lately been unable to finish its shot.
+  virtual std::map<std::string, std::string> lacks_of_room() const { return {}; }
   virtual uint32_t open_streams() const = 0;
   virtual StreamsPace take_pace() { return {}; }
 };

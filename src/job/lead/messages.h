@@ -36,10 +36,11 @@ struct RunReport {
   bool is_loading = false;                            ///< It lacks the device of one of its node's streams.
   Round backlog = 0;                                  ///< See `RunPace`, for the next too.
   double lag_ms = 0;
-  std::vector<StreamId> lost_streams;  ///< See `Share`.
-  bool is_unable = false;              ///< If it lacks any device, it isn't worth waiting for.
+  std::vector<StreamId> lost_streams;                ///< See `Share`.
+  bool is_unable = false;                            ///< If it lacks any device, it isn't worth waiting for.
+  std::map<std::string, std::string> lacks_of_room;  ///< See `Share`.
   SG_FIELDS(is_ready, open_streams, failure, needs, stream_failures, is_loading, backlog, lag_ms,
-            lost_streams, is_unable)
+            lost_streams, is_unable, lacks_of_room)
 };
 
 /// What a generator says of itself and its node.

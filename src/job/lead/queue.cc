@@ -1,5 +1,7 @@
 #include "job/lead/queue.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -65,10 +67,28 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
         (!are_cores_awaited && (taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores));
     const bool lacks_room = !run.room.users.empty() && (is_room_awaited || !has_room(run));
     if (has_cores && !lacks_room) return job;
+    // Streams that nobody reads may hold its room for ever, and no run's end would help it.
+    if (const uint64_t bytes = run.room.of_all(share);
+        lacks_room && bytes <= unread_room && held_by_all + bytes > unread_room)
+      continue;
     are_cores_awaited |= run.cores != 0;
     is_room_awaited |= lacks_room;
   }
   return nullptr;
+}
+
+std::optional<std::string> why_it_never_fits(const JobCatalog& catalog, const JobRun& run) {
+  for (const auto& [user, streams] : run.streams) {
+    const JobCatalog::Share& limits = catalog.users.at(user);
+    const auto over = [&, &user = user](uint64_t needed, const char* what, uint64_t limit) {
+      return fmt::format("it needs {} {}, and user {} may now have {}; raise that limit, and extend the job",
+                         needed, what, user, limit);
+    };
+    if (streams > limits.streams) return over(streams, "streams", limits.streams);
+    if (const uint64_t bytes = run.room.of_user(user, catalog.share_of_streams); bytes > limits.unread_bytes)
+      return over(bytes, "unread_bytes", limits.unread_bytes);
+  }
+  return std::nullopt;
 }
 
 bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldBytes& held) {

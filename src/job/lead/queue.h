@@ -13,10 +13,13 @@ using HeldBytes = std::map<std::string, uint64_t>;
 /// A run without clocks only takes free cores, so it never waits for them. The others start in turn, while
 /// their clocks fit beside those that run: first that of the owner who has least running for their weight,
 /// and among those the oldest. One that doesn't fit isn't passed, and starts at the latest when it is alone.
-/// One that waits for its user's streams or room holds up only that user's later runs.
+/// One that waits for its user's streams or room holds up only that user's later runs, and one that waits for
+/// streams of no job to leave a node room holds up none.
 const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t unread_room = UINT64_MAX,
                                const HeldBytes& held = {});
 
+/// Set if a user's limit has been lowered below what the run needs even when it is alone.
+std::optional<std::string> why_it_never_fits(const JobCatalog& catalog, const JobRun& run);
 /// Whether streams of no job have taken room that this run, which is opening, needs.
 bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldBytes& held);
 /// The same for its users' numbers of streams.

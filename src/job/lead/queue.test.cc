@@ -124,5 +124,14 @@ TEST_F(Queue, ARevokedUsersRunNeitherStartsNorHoldsUpAnother) {
   EXPECT_EQ(next(), "other");
 }
 
+TEST_F(Queue, ARunThatWaitsForIdleStreamsHoldsUpNoOther) {
+  add("large", "ada", 1);
+  add("small", "grace", 1);
+  catalog_.jobs["large"].runs[0].room.users["ada"] = {.in_all = 600};
+  catalog_.jobs["small"].runs[0].room.users["grace"] = {.in_all = 100};
+  EXPECT_EQ(next_to_start(catalog_, 100, 1000, {{"bob", 500}}), &catalog_.jobs.at("small"));
+  EXPECT_EQ(next_to_start(catalog_, 100, 1000, {{"bob", 400}}), &catalog_.jobs.at("large"));
+}
+
 }  // namespace
 }  // namespace seamgrid

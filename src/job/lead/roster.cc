@@ -72,6 +72,13 @@ size_t Roster::open_streams(RunTag run) const {
   return open;
 }
 
+std::map<std::string, std::string> Roster::lacks_of_room(RunTag run) const {
+  std::map<std::string, std::string> reasons;
+  for (const RunReport* report : ready_for(run))
+    reasons.insert(report->lacks_of_room.begin(), report->lacks_of_room.end());
+  return reasons;
+}
+
 bool Roster::awaits_loading(RunTag run) const {
   return std::ranges::any_of(present_ | std::views::keys, [&](NodeId node) {
     const RunReport* const report = find(node, run);

@@ -37,6 +37,8 @@ class Roster {
   /// Of those that have loaded the run.
   std::vector<const RunReport*> ready_for(RunTag run) const;
   size_t open_streams(RunTag run) const;
+  /// See `Share`.
+  std::map<std::string, std::string> lacks_of_room(RunTag run) const;
   /// Whether any is still loading the run, and may succeed.
   bool awaits_loading(RunTag run) const;
 

@@ -58,7 +58,26 @@ void RunSteps::advance(const JobRecord& job, const JobCatalog& catalog, Time now
   const LedRun& run = runs_.at(record.tag);
   if (record.state == RunState::kOpening) return open(job, *run.planned(), catalog, now);
   if (const std::optional<AdvanceRun> end = end_of(record, run, catalog)) return finish(job, *end, catalog);
+  const std::optional<std::string> lack = lack_of_room(record, catalog);
+  std::optional<Time>& since = watches_.at(record.tag).lacks_room_since;
+  since = lack ? std::optional(since.value_or(now)) : std::nullopt;
+  if (lack && now >= *since + JobPolicy::kLongestLackOfRoom)
+    return finish(job, failed(record.tag, *lack), catalog);
   renew_lost_streams(job.id, record.tag);
+}
+
+std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCatalog& catalog) const {
+  for (const auto& [user, reason] : roster_.lacks_of_room(run.tag)) {
+    // The nodes give up at twice the bound, so jobs then hold more than all of it.
+    const bool is_of_jobs = roster_.held_outside_jobs()[user] <
+                            std::min(catalog.users.at(user).unread_bytes, roster_.unread_room());
+    const auto fails_first = [&, &user = user](const auto& job) {
+      const JobRun& other = job.second.current();
+      return other.submitted_ms > run.submitted_ms && roster_.lacks_of_room(other.tag).contains(user);
+    };
+    if (is_of_jobs && std::ranges::none_of(catalog.jobs, fails_first)) return reason;
+  }
+  return std::nullopt;
 }
 
 void RunSteps::renew_lost_streams(const std::string& job, RunTag run) {
@@ -180,6 +199,10 @@ void RunSteps::cancel_for_revoked_users(const JobCatalog& catalog) {
 void RunSteps::start_next(const JobCatalog& catalog) {
   const auto is_queued = [](const auto& job) { return job.second.current().state == RunState::kQueued; };
   if (std::ranges::none_of(catalog.jobs, is_queued)) return;
+  for (const auto& [id, job] : catalog.jobs | std::views::filter(is_queued)) {
+    if (const std::optional<std::string> reason = why_it_never_fits(catalog, job.current()))
+      return errands_.start({Kind::kQueue}, {JobChange{id, failed(job.current().tag, *reason)}});
+  }
   if (const JobRecord* const job =
           next_to_start(catalog, roster_.cores(), roster_.unread_room(), roster_.held_outside_jobs()))
     errands_.start({Kind::kQueue}, {JobChange{job->id, AdvanceRun{job->current().tag, RunState::kOpening}}});

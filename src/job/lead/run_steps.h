@@ -25,12 +25,16 @@ class RunSteps {
     size_t most_open = 0;
     std::optional<Time> opened_at;  ///< When that last rose, or a majority was first ready.
     Time busy_at;                   ///< When its last errand began.
+    std::optional<Time> lacks_room_since;
   };
 
   void advance(const JobRecord& job, const JobCatalog& catalog, Time now);
   void open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now);
   void create_streams(const PlannedRun& planned, const RunNeeds& needs);
   void start_when_open(const PlannedRun& planned, Time now);
+  /// Why its shots can't be finished, if that isn't the doing of streams outside jobs, which may give the
+  /// room back.
+  std::optional<std::string> lack_of_room(const JobRun& run, const JobCatalog& catalog) const;
   void renew_lost_streams(const std::string& job, RunTag run);
   /// How a running run should end, if it should.
   std::optional<AdvanceRun> end_of(const JobRun& record, const LedRun& run, const JobCatalog& catalog) const;

@@ -28,6 +28,12 @@ Offers& Offers::operator+=(const Offers& other) {
   return *this;
 }
 
+void Offers::note_obstacle(const std::exception& error) {
+  is_own_trouble = dynamic_cast<const Error*>(&error) == nullptr;
+  lacks_room = dynamic_cast<const ShotLacksRoom*>(&error) != nullptr;
+  obstacle = error.what();
+}
+
 Feeder::Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks,
                Workers& workers)
     : plan_(plan), checker_(checker), acks_(acks), workers_(workers), schedule_(schedule) {}
@@ -98,7 +104,7 @@ Offers Feeder::offers(Time now) {
     // With nothing left to offer, only this can tell that the last rounds will never be saved.
     if (offers_.finished && offering()) producer_->flush(Duration::zero());
   } catch (const Error& error) {
-    offers_.obstacle = error.what();
+    offers_.note_obstacle(error);
   }
   return offers_;
 }
@@ -181,11 +187,8 @@ void Feeder::offer_made() try {
     made_.pop();
   }
   plan_next();
-} catch (const Error& error) {
-  offers_.obstacle = error.what();
 } catch (const std::exception& error) {
-  offers_.obstacle = error.what();
-  offers_.is_own_trouble = true;
+  offers_.note_obstacle(error);
 }
 
 void Feeder::read_producer() {

@@ -23,6 +23,7 @@ struct Offers {
   bool complete = true;           ///< What was taken leaves no shot unfinished and unsealed.
   std::string obstacle;           ///< Why the producer takes nothing until the stream is sealed, or "".
   bool is_own_trouble = false;    ///< The obstacle is this machine's, such as a lack of memory.
+  bool lacks_room = false;        ///< It is `ShotLacksRoom`.
   bool finished = false;          ///< Nothing more will be offered.
   /// When the first batch that isn't acknowledged fell due, or will. It is no earlier than the last time that
   /// the stream started, was held, or waited for nodes that had refused it.
@@ -31,6 +32,7 @@ struct Offers {
 
   /// Adds the counts, and leaves the rest.
   Offers& operator+=(const Offers& other);
+  void note_obstacle(const std::exception& error);
 };
 
 /// Makes a stream's batches as they fall due, several at once if need be, and offers them in order.
