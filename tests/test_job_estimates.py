@@ -1,11 +1,15 @@
 """Work that costs far more than its estimate ends, or is refused, and holds up nobody else."""
 
+import os
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from harness import Cluster, release, wait_until
-from jobs import Job
+from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
 
@@ -128,6 +132,41 @@ def test_gaps_hold_up_no_other_users_streams(make_cluster: MakeCluster, tmp_path
     wait_until(lambda: bob.show()["state"] == "done")
     assert ada.show()["state"] == "running"
     assert bob.show()["lag_ms"]["p50"] < 2000
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        {"distance": 21, "modules": [1, 1], "p_bulk": 1e-4, "rate": 20_000, "gaps": True, "count": 8},
+        {"distance": 9, "p_bulk": 0.001, "p_seam": 0.01, "estimator": "splitting"},
+    ],
+    ids=["gaps", "splitting"],
+)
+def test_a_generator_keeps_to_a_users_cores(
+    make_cluster: MakeCluster, tmp_path: Path, entry: dict[str, object]
+) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    cluster.run("user", "limit", "default", "--cores", 0.1)
+    job = Job(cluster, Sweep(tmp_path, {**entry, "rounds_per_shot": 21}, seconds=3600))
+    wait_until(lambda: job.show()["seconds"] > 5)
+    (generator,) = generators_of(cluster.node(0)["pid"])
+
+    def background_seconds() -> float:
+        threads = [
+            path.read_text().rpartition(") ")[2].split()
+            for path in Path(f"/proc/{generator}/task").glob("*/stat")
+        ]
+        usual = int(threads[0][16])
+        ticks = sum(
+            int(stat[11]) + int(stat[12])
+            for stat in threads
+            if int(stat[16]) >= min(usual + 10, 19) or int(stat[38]) == os.SCHED_IDLE
+        )
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+    before, began = background_seconds(), time.monotonic()
+    wait_until(lambda: background_seconds() > before + 2)
+    assert (background_seconds() - before) / (time.monotonic() - began) < 0.2
 
 
 def test_streams_without_a_clock_stop_near_their_max_errors(cluster: Cluster, tmp_path: Path) -> None:

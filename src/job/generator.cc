@@ -41,7 +41,7 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
 
 void JobGenerator::on_node_news(const NodeNews& news) {
   heard_node_at_ = loop_.now();
-  if (news.load) std::tie(load_, loads_) = std::pair(*news.load, loads_ + 1);
+  if (news.load) on_load(*news.load);
   for (const StreamNews& stream : news.streams) {
     const auto run = stream.cursor.tally.size() != 0 ? runs_.find(stream.run) : runs_.end();
     if (run != runs_.end() && run->second.share)
@@ -49,6 +49,18 @@ void JobGenerator::on_node_news(const NodeNews& news) {
   }
   taker_.on_news(news);
   follower_.on_news(news);
+}
+
+void JobGenerator::on_load(const NodeLoad& load) {
+  load_ = load;
+  ++loads_;
+  std::map<std::string, double> left;
+  for (const auto& [user, share] : catalog_->users) {
+    const double decoding = load.users.contains(user) ? load.users.at(user).cores : 0;
+    if (share.cores != 0)
+      left[user] = std::max(share.cores - decoding, JobPolicy::kLeastShareOfGaps * share.cores);
+  }
+  for (const auto& [user, cores] : machine_.limit_gaps(left)) load_.users[user].cores += cores;
 }
 
 void JobGenerator::on_host_mail(ByteView mail) {

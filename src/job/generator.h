@@ -42,6 +42,7 @@ class JobGenerator {
   };
 
   void on_node_news(const NodeNews& news);
+  void on_load(const NodeLoad& load);
   void on_host_mail(ByteView mail);
   void on_host_news(HostNews& news);
   void follow_runs();
@@ -68,8 +69,8 @@ class JobGenerator {
 
   // As its node has last told them.
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
-  HostNews host_;  ///< Without its catalog.
-  NodeLoad load_;
+  HostNews host_;       ///< Without its catalog.
+  NodeLoad load_;       ///< Its users' cores include those of their gaps.
   uint64_t loads_ = 0;  ///< How many have come.
   Time heard_node_at_;
   Time followed_at_ = Time::min();

@@ -36,6 +36,11 @@ class GeneratorMachine : public LeadMachine {
   virtual std::vector<RangeResult> take_results() = 0;
   /// Work on the ranges of any other run may be dropped.
   virtual void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) = 0;
+  /// Keeps the work on these users' streams' gaps within so many cores. Returns those that any user's lately
+  /// took.
+  virtual std::map<std::string, double> limit_gaps(const std::map<std::string, double>& /*cores*/) {
+    return {};
+  }
 
   // These block. They throw `Unavailable` while the node lacks a piece, and `Error` if they fail.
 

@@ -30,13 +30,14 @@ bool ends_a_long_window(const Windowing& windowing, Round shot_length, const Rou
 }
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     Origin origin, Open open, RunWorkers& workers, Workers* gap_workers)
+                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps)
     : name_(std::move(name)),
       plan_(std::move(plan)),
       checked_plan_(plan_),
       origin_(origin),
       working_(&workers.of(plan_.entry)),
-      finding_gaps_(gap_workers != nullptr ? gap_workers : &workers.of(plan_.entry)),
+      finding_gaps_(gaps != nullptr ? &gaps->workers : &workers.of(plan_.entry)),
+      gap_budget_(gaps != nullptr ? &gaps->budget : nullptr),
       bidding_(&workers.blocking) {
   checked_plan_.point = std::move(checkers_point);
   bidding_.post([this, open = std::move(open)] { bid(open); });
@@ -138,7 +139,7 @@ void JobStream::start(Time now, const RunClock& clock) {
   figures_.moves += is_excused_ ? 1 : 0;
   producer_ = std::move(ends_.producer);
   reader_->save_cursors_from([this] { return make_cursor(); });
-  reader_->find_gaps_on(finding_gaps_);
+  reader_->find_gaps_on(finding_gaps_, gap_budget_);
   reader_->judge_only_if([this](const CorrectionBatch& batch) { return may_judge(batch); });
   reader_->set_stalled(!failure.empty());
   to_notify_ = &*reader_;

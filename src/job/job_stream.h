@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/error_share.h"
+#include "job/gap_threads.h"
 #include "job/share.h"
 #include "job/stream_figures.h"
 #include "sweep/run/stream_run.h"
@@ -48,7 +49,7 @@ class JobStream {
 
   /// The workers must last until this is over.
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-            Open open, RunWorkers& workers, Workers* gap_workers = nullptr);
+            Open open, RunWorkers& workers, GapThreads* gaps = nullptr);
   /// Waits for its tasks that are running, a bid among them.
   ~JobStream();
 
@@ -133,6 +134,7 @@ class JobStream {
   /// Its own ways to the shared threads, so that it can end its tasks, and then be freed.
   Workers working_;
   Workers finding_gaps_;
+  CoreBudget* const gap_budget_;
   Workers bidding_;
 
   std::atomic<Stage> stage_{Stage::kBidding};

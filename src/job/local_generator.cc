@@ -46,6 +46,9 @@ class LocalGeneratorMachine final : public GeneratorMachine {
 
   std::vector<RangeResult> take_results() override { return ranges_.take_results(); }
   void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override { ranges_.keep_only(runs); }
+  std::map<std::string, double> limit_gaps(const std::map<std::string, double>& cores) override {
+    return shared_threads_.gaps.limit(cores);
+  }
 
   Blob read(RunTag run, const JobFile& file) override { return files_.load(run, file); }
   std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun> planned,

@@ -71,6 +71,8 @@ struct JobPolicy {
   static constexpr Duration kLeaseLifetime = Ms(5000);
   /// What a user or a point has had counts half after this.
   static constexpr Duration kShareHalfLife = Ms(2000);
+  /// Of their user's limit on cores, gaps get what decoding leaves, but no less than this.
+  static constexpr double kLeastShareOfGaps = 0.1;
 
   // The queue.
 

@@ -43,8 +43,8 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
     checkers_points_.push_back(std::make_shared<PointCounts>());
   }
   for (const NamedPlan& stream : run_->streams) {
-    std::shared_ptr<Workers>& workers = gap_workers_[stream.name.user];
-    if (stream.plan.entry.gaps) workers = threads.gaps_of(stream.name.user);
+    std::shared_ptr<GapThreads>& workers = gap_workers_[stream.name.user];
+    if (stream.plan.entry.gaps) workers = threads.gaps.of(stream.name.user);
   }
   stream_counts_.resize(run_->points.size());
   for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];

@@ -83,7 +83,7 @@ class RunShare final : public Share {
   std::vector<size_t> stream_counts_;
   bool has_max_errors_ = false;  ///< In any stream's plan.
   RunWorkers& workers_;
-  std::map<std::string, std::shared_ptr<Workers>> gap_workers_;  ///< By user. Null for one without gaps.
+  std::map<std::string, std::shared_ptr<GapThreads>> gap_workers_;  ///< By user. Null for one without gaps.
   std::atomic<bool> is_ending_ = false;
 
   mutable std::mutex mutex_;  ///< Guards all down to `is_hurrying_`.

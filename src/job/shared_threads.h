@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "job/gap_threads.h"
 #include "sweep/run/stream_run.h"
 
 namespace seamgrid {
@@ -15,19 +16,7 @@ struct SharedThreads {
   RunWorkers streams{kMostStreams};
   Workers ticks{"ticks", 2};
   Workers reference{"reference", 1, Workers::Priority::kLow};
-
-  /// No estimate bounds the work on gaps, so each user's has threads of its own, at a low priority. For the
-  /// generator's loop.
-  std::shared_ptr<Workers> gaps_of(const std::string& user) {
-    std::shared_ptr<Workers> workers = gaps_[user].lock();
-    if (!workers)
-      gaps_[user] = workers =
-          std::make_shared<Workers>("gaps", 1 + usable_cores() / 4, Workers::Priority::kLow);
-    return workers;
-  }
-
- private:
-  std::map<std::string, std::weak_ptr<Workers>> gaps_;
+  UsersGapThreads gaps;
 };
 
 }  // namespace seamgrid

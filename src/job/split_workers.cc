@@ -32,9 +32,10 @@ void SplitWorkers::add(const LeasedWork& work) {
   if (!lease.split_cores) return;  // A lead of 0.3.0 would add the run to those of its own method.
   const std::lock_guard lock(mutex_);
   User& user = users_[work.run->points.at(lease.point).user];
-  user.cores = *lease.split_cores;
+  user.budget.set_cores(*lease.split_cores);
   try {
-    for (; user.threads < most_threads_ && static_cast<double>(user.threads) < std::max(user.cores, 1.0);
+    for (; user.threads < most_threads_ &&
+           static_cast<double>(user.threads) < std::max(*lease.split_cores, 1.0);
          ++user.threads)
       threads_.emplace_back([this, &user](const std::stop_token& stop) { this->work(user, stop); });
   } catch (const std::system_error& error) {
@@ -75,16 +76,6 @@ std::vector<RangeResult> SplitWorkers::take_results() {
 
 double SplitWorkers::cpu_seconds() const { return cpu_seconds_; }
 
-bool SplitWorkers::charge(User& user, double seconds) {
-  constexpr Duration kLongestSaving = 2 * JobPolicy::kVisitEvery;
-  cpu_seconds_ += seconds;
-  const std::lock_guard lock(mutex_);
-  const Time now = Clock::now();
-  const double earned = user.cores * to_seconds(now - std::exchange(user.credited_at, now));
-  user.credit = std::min(user.credit + earned - seconds, user.cores * to_seconds(kLongestSaving));
-  return user.credit > 0;
-}
-
 void SplitWorkers::work(User& user, const std::stop_token& stop) {
   set_thread_rank(ThreadRank::kSpare);
   for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !user.queue.empty(); });) {
@@ -101,10 +92,10 @@ void SplitWorkers::work(User& user, const std::stop_token& stop) {
 std::optional<RangeResult> SplitWorkers::run(User& user, const Task& task, const std::stop_token& stop) try {
   double noted = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
   const auto gives_up = [&] {
-    constexpr Duration kRest = std::chrono::milliseconds(20);
-    for (; !stop.stop_requested() && !task.is_unwanted(); std::this_thread::sleep_for(kRest)) {
+    for (; !stop.stop_requested() && !task.is_unwanted(); std::this_thread::sleep_for(CoreBudget::kRest)) {
       const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
-      if (charge(user, now - std::exchange(noted, now))) return false;
+      cpu_seconds_ += now - noted;
+      if (user.budget.charge(now - std::exchange(noted, now))) return false;
     }
     return true;
   };

@@ -5,6 +5,7 @@
 
 #include "job/range_lease.h"
 #include "job/run_devices.h"
+#include "sweep/run/core_budget.h"
 
 namespace seamgrid {
 
@@ -44,14 +45,10 @@ class SplitWorkers {
   struct User {
     std::deque<std::shared_ptr<Task>> queue;
     size_t threads = 0;
-    double cores = 0;
-    double credit = 0;  ///< CPU seconds.
-    Time credited_at = Clock::now();
+    CoreBudget budget;
   };
 
   void drop_unwanted();
-  /// Returns whether the user has credit left.
-  bool charge(User& user, double seconds);
   void work(User& user, const std::stop_token& stop);
   std::optional<RangeResult> run(User& user, const Task& task, const std::stop_token& stop);
 

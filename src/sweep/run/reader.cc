@@ -1,5 +1,6 @@
 #include "sweep/run/reader.h"
 
+#include "sweep/check/reference_sampler.h"
 #include "sweep/run/cpu_sample.h"
 
 namespace seamgrid {
@@ -115,10 +116,14 @@ void Reader::accept_with_gaps() try {
   std::unique_lock lock(mutex_);
   finds_gaps_ = consumer_ && findings_.front() != nullptr;
   if (!finds_gaps_) return notify();
+  if (gap_budget_ != nullptr && !gap_budget_->charge(0))
+    return gap_workers_->post_at(Clock::now() + CoreBudget::kRest, [this] { accept_with_gaps(); });
   const Findings findings = std::move(*findings_.front());
   findings_.pop();
   lock.unlock();
+  const double before = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
   checker_.find_gaps(findings);
+  if (gap_budget_ != nullptr) gap_budget_->charge(cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - before);
   lock.lock();
   if (!consumer_) return;
   accept(findings);

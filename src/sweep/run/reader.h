@@ -6,6 +6,7 @@
 #include "base/spin_first_mutex.h"
 #include "client/client.h"
 #include "sweep/check/checker.h"
+#include "sweep/run/core_budget.h"
 #include "sweep/run/in_order.h"
 #include "sweep/run/stream_count.h"
 #include "sweep/run/workers.h"
@@ -27,7 +28,10 @@ class Reader {
     may_judge_ = std::move(may_judge);
   }
   /// Call it before `start`. Gaps may cost a thousand times all other checks.
-  void find_gaps_on(Workers& workers) { gap_workers_ = &workers; }
+  void find_gaps_on(Workers& workers, CoreBudget* budget) {
+    gap_workers_ = &workers;
+    gap_budget_ = budget;
+  }
   /// `may_judge` may have changed its mind. Never blocks.
   void reconsider() {
     if (waiting_since()) notify();
@@ -76,6 +80,7 @@ class Reader {
   Checker& checker_;
   Workers& workers_;
   Workers* gap_workers_ = &workers_;
+  CoreBudget* gap_budget_ = nullptr;
   const std::function<void(const std::exception&)> on_error_;
   std::function<Cursor()> make_cursor_;
   std::function<bool(const CorrectionBatch&)> may_judge_;
