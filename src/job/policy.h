@@ -22,6 +22,8 @@ struct JobPolicy {
   static constexpr Backoff kLeaveAfterTrouble{Ms(3000), Ms(30'000)};
   /// After so many such spells in a row that delivered nothing, it tells the lead.
   static constexpr uint32_t kMostTroubles = 3;
+  /// If it hasn't had another try so long after its rest, another generator has been running the stream.
+  static constexpr Duration kTroubleMemory = Ms(300'000);
   /// A stream whose shot has no room is tried again well within the first. If that goes on for the second,
   /// its run fails.
   static constexpr Duration kTellLackOfRoomFor = Ms(15'000);

@@ -233,7 +233,7 @@ std::map<uint32_t, std::string> RunShare::failures() const {
   const std::lock_guard lock(mutex_);
   std::map<uint32_t, std::string> reasons;
   for (const auto& [index, trouble] : troubles_) {
-    if (trouble.in_a_row >= JobPolicy::kMostTroubles) reasons[index] = trouble.reason;
+    if (trouble.in_a_row >= JobPolicy::kMostTroubles && trouble.is_recent()) reasons[index] = trouble.reason;
   }
   return reasons;
 }
@@ -350,6 +350,7 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   }
   if (!stream.trouble().empty()) {
     Trouble& trouble = troubles_[index];
+    if (!trouble.is_recent()) trouble = {};
     const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
     trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
   }

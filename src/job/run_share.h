@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/job_stream.h"
+#include "job/policy.h"
 #include "job/run_devices.h"
 #include "job/share.h"
 #include "job/shared_threads.h"
@@ -41,6 +42,8 @@ class RunShare final : public Share {
     uint32_t in_a_row = 0;
     Duration rest{};
     Time until;
+
+    bool is_recent() const { return Clock::now() < until + JobPolicy::kTroubleMemory; }
   };
 
   struct Held {

@@ -118,6 +118,11 @@ bool Checker::compare_with_reference(const std::function<bool()>& gives_up) try 
   const std::lock_guard lock(mutex_);
   comparing_ = false;
   return false;
+} catch (const std::bad_alloc&) {
+  spdlog::warn("{}: too little memory to compare a window with the reference", options_.name);
+  const std::lock_guard lock(mutex_);
+  comparing_ = false;
+  return false;
 }
 
 bool Checker::end_comparisons() {

@@ -76,7 +76,7 @@ void Feeder::restart(const Position& sealed_end) {
   offers_.complete = true;
   offers_.finished = false;
   offers_.obstacle.clear();
-  offers_.is_own_trouble = false;
+  offers_.is_own_trouble = offers_.lacks_room = false;
   planned_ = false;
   plan_next();
 }
@@ -124,7 +124,7 @@ void Feeder::plan_next() {
   workers_.post_at(*due, [this, number = ++plan_number_] { make_next(number); });
 }
 
-void Feeder::make_next(uint64_t plan_number) {
+void Feeder::make_next(uint64_t plan_number) try {
   std::unique_lock lock(mutex_);
   if (plan_number != plan_number_ || !planned_ || !offering()) return;
   planned_ = false;
@@ -146,6 +146,9 @@ void Feeder::make_next(uint64_t plan_number) {
   if (plan_.entry.rate) making_delays_.add(Clock::now() - due);
   made_.fill(place, std::move(made));
   offer_made();
+} catch (const std::bad_alloc& error) {
+  const std::lock_guard lock(mutex_);
+  offers_.note_obstacle(error);
 }
 
 Feeder::Made Feeder::make(const Extent& extent, Time due, Time now) const {
