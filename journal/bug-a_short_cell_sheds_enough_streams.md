@@ -7,10 +7,14 @@ no single move gains. It also refused for good if noise made it seem a few perce
 
 **Fix:** A stand-in may get as full as the asker, if its cell as a whole stays 6% emptier, from 10%. It overlooks up to 15% of seeming slowness. Machines even out their work to 1 + slack, from 1 / (1 - slack).
 
-**What is left:** One of the 34 still fails, `FiveRacks` on seed 5. Its streams are shed in time, but their stand-in gets no copy within the test's 6 s. That wasn't traced. With 7% between cells, two failed.
-`FiveCells` holds its first bound again on seeds 0 to 2, and not on 3. Its other limits fail on some of seeds 1 to 3. It keeps its further 30 s to settle, since a machine that was slow asks for its share by degrees.
-`TwoCells` takes 3 to 6 hand-overs, by how the dead machines' streams happen to be inherited.
+That left three more causes:
 
-**Tests:** Those two, now also on seeds 501 and 502, which failed.
+| Failure | Cause | Fix |
+|---|---|---|
+| `FiveRacks`, seed 5 | A stand-in's node had followed the catalog through a machine that died. It promised room, and heard of its replicas only 4 s later. The asker's mates took that work for gone. | It promises nothing while its node doesn't follow the catalog. |
+| `TwoCells` took up to 6 hand-overs, where 3 do | Streams whose heir had died too went to any machine, by a hash. | Each claim names a second heir. |
+| `FiveCells` needed 30 s more to settle | A machine that had been slow took 42 s to ask for its whole share. | After its first fault, and while it is calm, it takes 7 s. |
 
-**Cost:** More replicas move: 23 for a lost rack of 25 machines in `FiveCells`, from 9.
+**Tests:** All three have their first limits again, and run on seeds that failed.
+
+**Cost:** More replicas move: 23 for a lost rack of 25 machines in `FiveCells`, from 9. Naming heirs takes a second pass. A machine that only seems well is tried at its full share sooner, once.

@@ -241,6 +241,10 @@ void Crew::judge(const Lateness& usual, const Census& census, const Sample& samp
     vigour_ = Policy::kLeastVigour;
   } else if (is_wanted && is_late && has_room) {
     vigour_ = std::max(vigour_ * fading(sample.gap, Policy::kVigourFalls), Policy::kLeastVigour);
+  } else if (probation_ == Policy::kProbation.first && now < freed_at_ + Policy::kRelapseWithin &&
+             late_until_ < freed_at_ && !passes(lateness_, Policy::kCalm, usual)) {
+    // Its only fault so far has passed.
+    vigour_ = std::min(vigour_ / fading(sample.gap, Policy::kVigourFalls), 1.0);
   } else {
     vigour_ =
         std::min(vigour_ / fading(sample.gap, usual.streams > Policy::kOverloaded ? Policy::kLatenessMemory

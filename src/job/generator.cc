@@ -79,6 +79,7 @@ void JobGenerator::on_host_news(HostNews& news) {
   const bool is_current =
       host_.following && loop_.now() < Time(Duration(host_.made_at_ns)) + Policy::kNewsLifetime;
   if (is_current) followed_at_ = loop_.now();
+  taker_.set_follows_catalog(host_.following);
   if (catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*catalog));
   starts_.follow(*catalog_, is_current, machine_.unix_ms());
   if (catalog) follow_runs();

@@ -20,8 +20,9 @@ struct KnownStream {
   bool is_fragile = false;     ///< See `TakeoverPolicy`.
   bool has_moved = false;      ///< Since its clock started.
   Time moved_at;               ///< When its clock started, or this generator last took or offered it.
-  std::optional<NodeId> heir;  ///< That this generator has named in its spell.
-  bool is_cold = false;        ///< This node couldn't decode it at once.
+  std::optional<NodeId> heir;  ///< That this generator has named in its spell, like the next.
+  std::optional<NodeId> second_heir;
+  bool is_cold = false;  ///< This node couldn't decode it at once.
 
   bool may_be_taken() const { return share != nullptr && is_placed && !spell && !is_resting; }
 };
@@ -49,7 +50,7 @@ struct KnownStreams {
     stream.spell.emplace();
     stream.moved_at = now;
     stream.has_moved = stream.has_started;
-    stream.heir.reset();
+    stream.heir = stream.second_heir = std::nullopt;
     held.push_back(&stream);
     expected.erase(stream.record.id);
     have_new_claims = true;

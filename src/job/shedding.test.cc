@@ -80,7 +80,6 @@ TEST_F(FiveCells, EvenOutALostRackAndTwoSlowMachinesAndTheirReturn) {
   takeovers = 0;
   EXPECT_LT(fullest_after(30s), 1 + Policy::kSlack);
   EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), kMachines);
-  fullest_after(30s);  // Those that were slow ask for their whole share only by degrees.
   EXPECT_EQ(takeovers + moves_in(5s), 0);
   EXPECT_TRUE(are_all_served());
 }

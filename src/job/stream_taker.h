@@ -15,6 +15,7 @@ class StreamTaker {
   void follow(std::shared_ptr<const JobCatalog> catalog, std::map<RunTag, Share*> ready);
   /// See `Vitals::forgone`.
   void forgo(std::vector<RunTag> runs) { takeover_.forgo(std::move(runs)); }
+  void set_follows_catalog(bool follows) { takeover_.set_follows_catalog(follows); }
   /// From its own node.
   void on_news(const NodeNews& news);
 

@@ -112,17 +112,19 @@ void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
 
 void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
   now = awake(now);
-  std::visit(
-      Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
-                 [&](const SpareBatons& spares) {
-                   for (const auto& [stream, state] : spares.states) {
-                     if (watches_.contains(stream)) watches_.at(stream).baton = state;
-                   }
-                 },
-                 [&](const RoomRequest& request) { shedding_.on_mail(from, request, ready_runs(), now); },
-                 [&](const RoomAnswer& answer) { shedding_.on_mail(from, answer, now); },
-                 [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
-      mail);
+  std::visit(Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
+                        [&](const SpareBatons& spares) {
+                          for (const auto& [stream, state] : spares.states) {
+                            if (watches_.contains(stream)) watches_.at(stream).baton = state;
+                          }
+                        },
+                        [&](const RoomRequest& request) {
+                          shedding_.on_mail(from, request,
+                                            follows_catalog_ ? ready_runs() : std::vector<RunTag>(), now);
+                        },
+                        [&](const RoomAnswer& answer) { shedding_.on_mail(from, answer, now); },
+                        [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
+             mail);
 }
 
 void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
@@ -159,7 +161,8 @@ void Takeover::set_claims(NodeId node, std::vector<Claim> claims, std::optional<
     Watch& watch = found->second;
     if (std::ranges::count(watch.claimants, node) == 0) watch.claimants.push_back(node);
     // One that has been away repeats its old claims for a while.
-    if (watch.claimants.back() == node) watch.heir = claim.heir;
+    if (watch.claimants.back() == node)
+      std::tie(watch.heir, watch.second_heir) = std::tie(claim.heir, claim.second_heir);
   }
   peer.claims = std::move(claims);
 }
@@ -336,7 +339,7 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
   const StreamRecord& record = stream.record;
   const NodeId heir = watch.heir.value_or(record.replicas.front());
   const auto rank = [&](NodeId node, Health health) {
-    return std::tuple(!watch.heir && health >= Health::kLate, node != heir, health,
+    return std::tuple(!watch.heir && health >= Health::kLate, node != heir, health, node != watch.second_heir,
                       checksum({}, record.id << 20 ^ node));
   };
   Duration turns{};
@@ -391,6 +394,24 @@ void Takeover::name_heirs(Time now) {
     }
     bequeathed[std::get<NodeId>(best)] += stream->work;
   }
+  name_second_heirs(held, std::move(bequeathed), now);
+}
+
+void Takeover::name_second_heirs(const std::vector<KnownStream*>& held, std::map<NodeId, double> bequeathed,
+                                 Time now) {
+  std::map<std::optional<NodeId>, std::map<NodeId, double>> in_place_of;
+  for (KnownStream* const stream : held) {
+    std::map<NodeId, double>& more = in_place_of[stream->heir];
+    std::pair<double, std::optional<NodeId>> best(HUGE_VAL, std::nullopt);
+    for (const NodeId node : stream->record.replicas) {
+      const Vitals* const vitals = crew_.present(node, now);
+      if (node == stream->heir || vitals == nullptr || !vitals->is_ready(stream->record.job_run)) continue;
+      best = std::min(
+          best, {(bequeathed[node] + more[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
+    }
+    streams_.have_new_claims |= std::exchange(stream->second_heir, best.second) != best.second;
+    if (best.second) more[*best.second] += stream->work;
+  }
 }
 
 void Takeover::make_claims() {
@@ -398,8 +419,9 @@ void Takeover::make_claims() {
   std::ranges::sort(held, {}, [](const KnownStream* stream) { return stream->record.id; });
   for (auto& [node, peer] : peers_) peer.own_claims.clear();
   for (const KnownStream* const stream : held) {
-    const Claim claim{stream->record.id, stream->heir.value_or(self_)};
-    watches_.at(claim.stream).heir = claim.heir;
+    const Claim claim{stream->record.id, stream->heir.value_or(self_), stream->second_heir};
+    Watch& watch = watches_.at(claim.stream);
+    std::tie(watch.heir, watch.second_heir) = std::tie(claim.heir, claim.second_heir);
     for (const NodeId node : stream->record.replicas) {
       if (node != self_) peers_.at(node).own_claims.push_back(claim);
     }

@@ -32,6 +32,8 @@ class Takeover {
   void follow(const std::vector<StreamRecord>& streams, const std::map<RunTag, Run>& runs, Time now);
   /// See `Vitals::forgone`.
   void forgo(std::vector<RunTag> runs) { forgone_ = std::move(runs); }
+  /// While its node doesn't, it would hear of no replica that it was given, and so stands in for nobody.
+  void set_follows_catalog(bool follows) { follows_catalog_ = follows; }
   /// The generators that it must have links to.
   std::set<NodeId> peers() const;
   void set_cells(Cells cells) { shedding_.set_cells(std::move(cells)); }
@@ -61,8 +63,9 @@ class Takeover {
  private:
   /// What this generator has seen of a stream. Times are by `awake`.
   struct Watch {
-    std::vector<NodeId> claimants;   ///< Invariant: the peers whose `Peer::claims` have it, the newest last.
-    std::optional<NodeId> heir;      ///< By the last claim, which may be this generator's.
+    std::vector<NodeId> claimants;  ///< Invariant: the peers whose `Peer::claims` have it, the newest last.
+    std::optional<NodeId> heir;     ///< By the last claim, which may be this generator's.
+    std::optional<NodeId> second_heir;
     Time progress_at;                ///< By all but `claimants`.
     Time closed_at = Time::min();    ///< When the link to its last generator did.
     std::optional<Round> committed;  ///< Nothing until its own node has shown the replica.
@@ -102,6 +105,9 @@ class Takeover {
   /// Its heir gets its spare baton with the next beat.
   void bequeath(const KnownStream& stream);
   void name_heirs(Time now);
+  /// `bequeathed` is the work that each first heir gets.
+  void name_second_heirs(const std::vector<KnownStream*>& held, std::map<NodeId, double> bequeathed,
+                         Time now);
   void make_claims();
   std::vector<RunTag> ready_runs() const;
   void send_beats(Time now);
@@ -110,6 +116,7 @@ class Takeover {
   const SendTakeoverMail send_;
   std::map<RunTag, FollowedRun> runs_;
   std::vector<RunTag> forgone_;
+  bool follows_catalog_ = true;
   KnownStreams streams_;
   std::unordered_map<StreamId, Watch> watches_;  ///< Invariant: one for each of `streams_`.
   std::map<NodeId, Peer> peers_;                 ///< Invariant: one for each of the crew's.

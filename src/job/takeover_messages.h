@@ -55,8 +55,9 @@ struct Vitals {
 /// The sender has the stream, or is bidding for it.
 struct Claim {
   StreamId stream = 0;
-  NodeId heir = 0;  ///< Who should take it if the sender fails.
-  SG_FIELDS(stream, heir)
+  NodeId heir = 0;                    ///< Who should take it if the sender fails.
+  std::optional<NodeId> second_heir;  ///< And if that one fails with it.
+  SG_FIELDS(stream, heir, second_heir)
 };
 
 /// A stream that the sender claims has been held up for so long, and it can blame nobody else.

@@ -122,20 +122,20 @@ TEST_F(VirtualMachines, ThatAreHalfAsFastGetFewerStreams) {
 struct TwoCells : VirtualMachines, testing::WithParamInterface<uint64_t> {
   TwoCells() : VirtualMachines(10, 1, 0, kStreams, GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, TwoCells, testing::Values(0, 501));
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoCells, testing::Values(0, 501, 502));
 
 TEST_P(TwoCells, OneThatHasLostTwoMachinesShedsStreams) {
   for (const NodeId node : cluster.nodes()) ASSERT_EQ(streams_on(node), 3) << node;
   for (const NodeId node : {3, 4}) cluster.server(node).lose_power();
   late_in(8s);
   for (const NodeId node : cluster.nodes()) EXPECT_LE(streams_on(node), 4) << node;
-  EXPECT_LE(hand_overs, 6) << "three would do";
+  EXPECT_EQ(hand_overs, 3);
 }
 
 struct FiveRacks : VirtualMachines, testing::WithParamInterface<uint64_t> {
   FiveRacks() : VirtualMachines(10, 1, 5, 2 * kStreams, GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, FiveRacks, testing::Values(0, 502));
+INSTANTIATE_TEST_SUITE_P(Seeds, FiveRacks, testing::Values(0, 5, 502));
 
 TEST_P(FiveRacks, ACellThatHasLostOneMachineAndShunsAnotherShedsStreams) {
   const auto fault = stutter(cluster, 4, 40ms, 100ms);
