@@ -14,6 +14,7 @@ from faults.machines import send
 from harness import PROGRAM, Cluster, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
+from test_status_page import fetch
 
 SHORT = {**SMALL, "max_shots": 100}
 
@@ -60,6 +61,7 @@ def test_a_node_that_lacks_a_jobs_files_holds_back_the_others(cluster: Cluster, 
     wait_until(lambda: "can't save jobs' files" in cluster.node(2)["problem"], 30)
     assert cluster.node(2)["state"] == "catching_up"
     assert not cluster.node(0)["safe_to_stop"]
+    assert "seamgrid_healthy 0\n" in fetch(f"http://127.0.0.1:{cluster.node(2)['page_port']}/metrics")
     folder.unlink()
     cluster.up()
     assert pieces(cluster, 2) == pieces(cluster, 0)

@@ -28,8 +28,8 @@ std::string metrics_text(const NodeStatus& node, bool lacks_entries) {
     text += heading(name, help) + fmt::format("seamgrid_{} {}\n", name, value);
   };
   of_node("healthy", "1 if the node holds all that it should, and reports no trouble.",
-          node.settled && report.streams_catching_up == 0 && report.trouble.empty() && !node.etcd.failing &&
-              !lacks_entries);
+          node.settled && report.streams_catching_up == 0 && report.job_pieces_awaited == 0 &&
+              report.trouble.empty() && !node.etcd.failing && !lacks_entries);
   of_node("etcd_voter", "1 if the node's etcd votes, and has a quorum.", node.etcd.serving);
   of_node("streams_catching_up", "Streams of which the node isn't yet a full replica.",
           report.streams_catching_up);
