@@ -4,11 +4,12 @@
 
 **How it showed, and why:** Beside a leak of 3,000 rounds, three errors defeated distance 9. A leak that leaves its window is a false boundary.
 
-**Fix:** A shot of a fixed length is one window, if up to 16 times the widened core holds it, within 4 million detectors. A stream resumes at any length, and keeps its first windows.
+**Fix:** A shot of a fixed length is one window, if up to 16 times the widened core holds it, within 4 million detectors. A stream keeps its first windows.
+At first it took longer shots too, and a tester showed that those then differed from `decode_batch`. Now it refuses them.
 
-**Test:** The script, and `test_a_soft_stream_resumes_at_a_length_that_has_other_windows`.
+**Test:** The script, and `test_a_soft_stream_resumes_only_at_a_length_that_its_windows_hold`.
 
 **Cost:** Such a device answers at its shot's end, and reserves room for two shots. At d=15 and 10,000 rounds that is 53 MB, so the default limit holds 40 of a user's.
 
-**Left open:** Endless and longer shots, and those of a stream that began with shorter ones. The parity of a leaked check is known only when its leak ends, and decides the correction where it began.
+**Left open:** Endless and longer shots. The parity of a leaked check is known only when its leak ends, and decides the correction where it began.
 So no decoder with a bounded delay outlasts every leak. `tests/bugs/open/endless_soft_shots_outlast_long_leaks.py` shows it.

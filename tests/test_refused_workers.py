@@ -56,6 +56,28 @@ def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
     assert returned == saved != "0"
 
 
+def test_a_devices_call_that_is_larger_than_any_grant_says_that_it_was_taken(run: Run) -> None:
+    said = run("""
+        def work():
+            device = cluster.open_device("own", wide, when_full="raise", soft_readout=True)
+            append = lambda: device.append_measurements(bits, flip_probabilities=chances)
+            pytest.raises(TimeoutError, append).match("were taken.*Don't repeat")
+            assert device.position == (len(bits), 0)
+            pytest.raises(sg.BacklogFull, append)
+            while device.acknowledged < device.position:
+                with suppress(TimeoutError):
+                    device.read(0.1)
+            os.kill(os.getpid(), signal.SIGTERM)
+
+        wide = stim.Circuit.generated(
+            "repetition_code:memory", distance=501, rounds=3, before_measure_flip_probability=0.01)
+        bits = np.zeros((6000, wide.num_measurements), bool)
+        chances = np.random.default_rng(1).random(bits.shape, np.float32) / 4
+        print(in_a_worker(work), cluster.open_device("own", wide, soft_readout=True).position.shot)
+    """)
+    assert said == f"{-signal.SIGTERM} 6000\n"
+
+
 def test_a_call_that_can_never_have_room_takes_nothing(run: Run) -> None:
     said = run("""
         def work():

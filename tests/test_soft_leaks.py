@@ -8,7 +8,7 @@ import pymatching
 import pytest
 import stim
 
-from seamgrid import Cluster, Decoder, Device
+from seamgrid import Cluster, Decoder, Device, Error
 from soft_readout import noisy_memory
 from test_soft_circuits import with_readout
 
@@ -52,7 +52,7 @@ def test_a_shots_edges_depend_on_its_own_leaks_alone(cluster_file: Path, on_clus
         assert np.array_equal(update.prediction, prediction)
 
 
-def test_a_soft_stream_resumes_at_a_length_that_has_other_windows(cluster_file: Path) -> None:
+def test_a_soft_stream_resumes_only_at_a_length_that_its_windows_hold(cluster_file: Path) -> None:
     circuit = stim.Circuit.generated(
         "repetition_code:memory",
         distance=3,
@@ -61,11 +61,13 @@ def test_a_soft_stream_resumes_at_a_length_that_has_other_windows(cluster_file: 
         before_measure_flip_probability=0.01,
     )
     client, name = Cluster(cluster_file), uuid.uuid4().hex
-    for shot, rounds in enumerate([3000, 20, 9000]):
+    for shot, rounds in enumerate([3000, 20, 2000]):
         with client.open_device(name, circuit, soft_readout=True, rounds_per_shot=rounds) as device:
             size = 2 * rounds + 3
             device.append_measurements(np.zeros(size, bool), flip_probabilities=np.full(size, 0.1))
             assert device.position == (shot + 1, 0)
+    with pytest.raises(Error, match="another model"):
+        client.open_device(name, circuit, soft_readout=True, rounds_per_shot=9000)
 
 
 def test_a_dead_ancilla_costs_no_distance() -> None:

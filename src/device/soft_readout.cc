@@ -69,11 +69,11 @@ Model SoftReadout::steer(const Model& model, Rule rule, bool keeps_windows) cons
     const Model steered = model.steered(Steering::kWeights);
     for (uint32_t doublings = 0; doublings <= (widens ? kMostDoublings : 0); doublings++)
       all.push_back(revised(steered, {shifts_offers_, widens, doublings}));
-    // Only a window that holds the whole shot outlasts every leak.
+    // Only a window that holds the whole shot outlasts every leak, so a stream with shorter ones won't do.
     const auto whole = std::ranges::find_if(all, [&](const Model& each) {
       return segment_at(each.windowing(), shot_length_, 0).end == shot_length_;
     });
-    if (whole != all.end()) std::iter_swap(all.begin(), whole);
+    if (whole != all.end()) all.erase(all.begin(), whole);
   }
   for (const Model* each = &model; each != nullptr; each = each->former())
     all.push_back(each->steered(Steering::kWeights));
