@@ -7,6 +7,8 @@
 **Fix:** Replicas give a *glance* at those two, which fences nobody, and the checks run on a majority's before opening. They run again afterwards, so no answer depends on the glance.
 A replica may not yet know its last batch to be committed. A refusal waits up to 3 s for that, or it could name a shot that has ended.
 
+**What failed:** The check first read the last batch's first note. Batches are joined, so that could be of an earlier shot, and a sound stream was refused. A fault test showed it.
+
 **Test:** `tests/test_refused_openings.py`.
 
 **Cost:** Two more round trips for each opening of a device or of Python's consumer. While most replicas are of an earlier release, or slower than 2 s, a refused opening still fences.

@@ -1,5 +1,6 @@
 """An opening that is refused leaves the stream to its running clients."""
 
+import multiprocessing
 import uuid
 from pathlib import Path
 
@@ -62,3 +63,18 @@ def test_a_run_goes_on(cluster_file: Path) -> None:
     append(run, blocks, "start", "idle", "end")
     run.close(TIMEOUT)
     assert sum(update.completes_shot for update in run) == 2
+
+
+def append_as_one_batch(cluster_file: Path, name: str) -> None:
+    """The first of its two notes ends with a shot, after 4,096 rounds."""
+    device = sg.Cluster(cluster_file).open_device(name, surface_code(3, 4), when_full="raise")
+    device.append_measurements(np.zeros(1024 * 41 + 16, bool))
+
+
+def test_a_device_resumes_from_the_last_note_of_a_joined_batch(cluster_file: Path) -> None:
+    name = uuid.uuid4().hex
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        pool.apply(append_as_one_batch, (cluster_file, name))
+    client = sg.Cluster(cluster_file)
+    client.open_producer(name, surface_code(3, 4))  # The nodes then know the batch to be committed.
+    assert client.open_device(name, surface_code(3, 4)).position == (1024, 16)

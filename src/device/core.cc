@@ -7,6 +7,7 @@
 #include "base/pack.h"
 #include "protocol/messages.h"
 #include "rounds/codec.h"
+#include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace device {
@@ -40,10 +41,13 @@ void check_glance(const wire::Glance& glance, const Converter& converter, uint64
       read_until.round_in_shot != 0)
     throw Error(kOthers);
   if (!glance.last || !glance.notes || glance.last->end().round <= read_until.round) return;
-  if (glance.notes->empty())
+  // Batches may have been joined, and each may also name a model.
+  const auto last = std::find_if(glance.notes->rbegin(), glance.notes->rend(),
+                                 [](const Blob& note) { return !named_model(note.view()); });
+  if (last == glance.notes->rend())
     throw Error("its unread rounds from {} on aren't a device's",
                 std::max(read_until.round, glance.last->first.round));
-  const Note note = unpack_record<Note>(glance.notes->front().view());
+  const Note note = unpack_record<Note>(last->view());
   if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
   if (glance.last->end().round_in_shot != 0) converter.check_is_own(note.converter, *glance.last);
 }
