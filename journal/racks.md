@@ -78,5 +78,4 @@ Stories have racks, are given others amid faults, and lose one or two for good. 
 ## Left open
 
 - A machine that returns after it was replaced gets only new streams, those that need its rack, and the larger ones of a busy cell.
-- A stream whose cell and stand-ins have no lively machine in a free rack stays crowded until they do.
 - Without `replicas` every node has every stream, so racks spread only the voters.

@@ -124,17 +124,29 @@ std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, cons
   return std::move(review.moves);
 }
 
-/// This node's cell, and those that stand in for it, until they have more nodes than `copies`.
+/// This node's cell, and those that stand in for it, until they have more nodes than `copies`. Of the further
+/// cells, only the nodes that let a stream spread more.
 void Replacer::find_candidates(size_t copies, const FailureDetector& detector, Time now) {
+  const Topology& topology = cells_.topology();
   const size_t home = cells_.index_of(self_);
-  const size_t least_distance = cells_.topology().is_flat() ? 0 : 1;
-  size_t present = 0;
+  const size_t least_distance = topology.is_flat() ? 0 : 1;
+  std::vector<NodeId> present;
+  const auto add = [&](NodeId node) {
+    candidates_.push_back(node);
+    if (!detector.is_absent(node, now)) present.push_back(node);
+  };
   for (size_t step = 0; step < cells_.count(); step++) {
     const std::vector<NodeId>& cell = cells_[(home + step) % cells_.count()];
-    if (present > copies && cells_.distance(home, cell.front()) > least_distance) break;
+    if (present.size() <= copies || cells_.distance(home, cell.front()) <= least_distance) {
+      std::ranges::for_each(cell, add);
+      continue;
+    }
     for (const NodeId node : cell) {
-      candidates_.push_back(node);
-      present += detector.is_absent(node, now) ? 0 : 1;
+      const Crowding reached = topology.least(present, copies);
+      if (reached <= least_crowding(copies)) return;
+      std::vector<NodeId> with_it = present;
+      with_it.push_back(node);
+      if (topology.least(std::move(with_it), copies) < reached) add(node);
     }
   }
 }

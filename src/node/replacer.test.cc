@@ -116,6 +116,22 @@ TEST_F(ReplacerTest, SpreadsStreamsOverNewRacksAsFarAsTheyAnswer) {
   EXPECT_THAT(replacer.candidates(), IsEmpty());
 }
 
+TEST_F(ReplacerTest, FindsTheOneLivelyMachineOfAFreeRackInAnyCell) {
+  write(ClusterMetadata{.version = ClusterVersion::k3});
+  for (NodeId id = 0; id < 30; id++)
+    write(Member{.id = id, .host = std::to_string(id), .rack = std::to_string(id / 10)});
+  for (NodeId lively = 20; lively < 30; lively++) {
+    for (NodeId id = 20; id < 30; id++) silent.insert(id);
+    silent.erase(lively);
+    for (StreamId id = 1; id <= 10; id++)
+      write(StreamRecord{.id = id, .name = std::to_string(id), .replicas = {1, 0, 10}});
+    watch(10);
+    run_for(30s);
+    settle();
+    EXPECT_THAT(catalog->stream(1)->replicas, testing::Contains(lively));
+  }
+}
+
 TEST_F(ReplacerTest, SpreadsAStreamWithAnotherNumberOfCopies) {
   give_racks();
   write(StreamRecord{.id = 1, .name = "1", .replicas = {1, 0, 2, 3, 4}});
