@@ -110,13 +110,13 @@ class Port {
 namespace fs = std::filesystem;
 
 /// Not under the node's directory, since tools that copy one fail at a socket. Not in $TMPDIR either, which
-/// may be closed to a node that has left root.
+/// may be closed to a node that has left root. In shared memory they take no room, so it may be full.
 class SocketDirectory {
  public:
   SocketDirectory() {
     remove_abandoned();
     std::string name = fmt::format("{}/{}XXXXXX", kParent, kPrefix);
-    if (mkdtemp(name.data()) == nullptr) throw_errno("can't make a directory for etcd's sockets in /tmp");
+    if (mkdtemp(name.data()) == nullptr) throw_errno("can't make a directory for etcd's sockets in /dev/shm");
     path_ = name;
     lock_ = open_file(path_, O_RDONLY | O_DIRECTORY);
     flock(lock_.get(), LOCK_EX);  // systemd's cleaner respects it too.
@@ -127,7 +127,7 @@ class SocketDirectory {
   const Path& path() const { return path_; }
 
  private:
-  static constexpr const char* kParent = "/tmp";
+  static constexpr const char* kParent = "/dev/shm";
   static constexpr const char* kPrefix = "seamgrid-etcd-";
 
   static void remove(const Path& directory) {
@@ -174,7 +174,7 @@ class EtcdPortGuard::State {
   }
 
  private:
-  /// A descriptor leads to a socket even after something that cleans /tmp has removed its name.
+  /// A descriptor leads to a socket even after a cleaner has removed its name.
   std::string way_to(const char* wanted) {
     const std::lock_guard lock(mutex_);
     for (const char* name : {kClientSocket, kPeerSocket}) {
