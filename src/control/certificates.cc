@@ -80,7 +80,7 @@ Holder issue(const std::string& common_name, const Holder* signer, Extensions ex
   checked(BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY));
   checked(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)));
   checked(X509_set_version(certificate, X509_VERSION_3));
-  checked(X509_gmtime_adj(X509_getm_notBefore(certificate), -kDaySeconds));  // For machines whose clocks lag.
+  checked(ASN1_TIME_set(X509_getm_notBefore(certificate), 0));  // A machine's clock may have been reset.
   checked(X509_gmtime_adj(X509_getm_notAfter(certificate), kValidDays * kDaySeconds));
   checked(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
                                      bytes_of(common_name).data(), common_name.size(), -1, 0));
@@ -148,6 +148,9 @@ std::vector<Path> make_credentials(const ClusterFile& cluster, const std::vector
     make(certificate, 0644, [&] { return public_pem(read_signer(signer)); });
   };
   make_authority(files.nodes_authority(), files.nodes_signer(), "Seamgrid nodes");
+  // A client's folder has only the nodes' authority, and no node would trust one for users that was made
+  // there.
+  if (!fs::exists(files.users_authority())) read_signer(files.nodes_signer());
   make_authority(files.users_authority(), files.users_signer(), "Seamgrid users");
   for (const Path& authority : {files.nodes_authority(), files.users_authority()}) {
     if (is_valid(authority)) continue;

@@ -41,6 +41,11 @@ class Credentials : public testing::Test {
   ClusterFile ada_;
 };
 
+TEST_F(Credentials, GetNoAuthorityInAClientsFolder) {
+  EXPECT_THAT([&] { make_credentials(ada_); }, ThrowsMessage<Error>(HasSubstr("was first run")));
+  EXPECT_THROW(issue_user_certificate(ada_, {.name = "ada", .key_id = "second"}), Error);
+}
+
 TEST_F(Credentials, AreMadeOnceAndKeptPrivate) {
   EXPECT_THAT(make_credentials(cluster_.file), testing::IsEmpty());
   const CredentialFiles files{cluster_.file.credentials};
