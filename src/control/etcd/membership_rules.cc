@@ -12,6 +12,7 @@ namespace {
 using Kind = MembershipAction::Kind;
 
 constexpr uint32_t kMostDeference = 3;
+constexpr uint32_t kFoundingsInATurn = 3;
 
 size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), seen.most_voters); }
 
@@ -92,16 +93,27 @@ bool has_compared(const Observation& seen, NodeId node, NodeId peer) {
 bool is_blank(const EtcdReport& node) { return !node.running && !node.has_data && node.revision == 0; }
 
 /// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
-/// data. The oldest etcd founds, since it couldn't join a newer one.
+/// data. The oldest etcd founds, since it couldn't join a newer one. Only a node's own failures end its turn,
+/// so two never have one at once.
 std::optional<NodeId> founder(const Observation& seen) {
   const auto first = seen.nodes | std::views::take(kUsualVoters);
   if (count_answers(seen, is_blank) != seen.answers.size() ||
       !std::ranges::all_of(seen.nodes, [&](NodeId id) { return seen.answers.contains(id); })) {
     return std::nullopt;
   }
-  const NodeId oldest =
-      std::ranges::min(first, {}, [&](NodeId id) { return seen.answers.at(id).etcd_version; });
-  return seen.answers.at(oldest).etcd_version != 0 ? oldest : *seen.nodes.begin();
+  const bool knows_versions =
+      std::ranges::all_of(first, [&](NodeId id) { return seen.answers.at(id).etcd_version != 0; });
+  return std::ranges::min(first, {}, [&](NodeId id) {
+    const EtcdReport& node = seen.answers.at(id);
+    return std::pair(node.failed_starts / kFoundingsInATurn, knows_versions ? node.etcd_version : 0);
+  });
+}
+
+/// A restart forgets a node's failures, and so may give it another turn while the next is founding.
+bool has_founded_in_vain(const Observation& seen, NodeId self) {
+  const auto has_catalog = [](const EtcdReport& node) { return node.serving && node.revision != 0; };
+  return seen.membership->size() == 1 && seen.membership->front().node == self &&
+         seen.answers.at(self).revision == 0 && count_answers(seen, has_catalog) != 0;
 }
 
 /// etcd's cluster takes the oldest version among its members, and admits none older.
@@ -176,6 +188,7 @@ MembershipAction MembershipRules::decide(const Observation& seen) {
   if (!running) blocked_by_.reset();
   if (running && seen.data_is_old) return {Kind::kStop};
   if (!seen.membership) return without_quorum(seen);
+  if (running && has_founded_in_vain(seen, self_)) return {Kind::kStop};
   all_lost_since_.reset();
   const auto own = std::ranges::find(*seen.membership, std::optional(self_), &RaftMember::node);
   if (own == seen.membership->end()) return as_spare(seen);
@@ -302,7 +315,7 @@ MembershipAction MembershipRules::as_learner(const Observation& seen, const Raft
     return {Kind::kStop};
   }
   if (seen.store == StoreCheck::kSound) {
-    if (has_room) return {Kind::kPromote, own.id};
+    if (has_room) return take_free_place(seen, own);
     // Only now, so that a spare which can't join costs no voter. One that is missing goes first.
     return others_serving(seen, *displaced) + 1 == voters(seen)
                ? MembershipAction{.kind = Kind::kPromote, .member = own.id, .displaced = displaced->id}
@@ -316,6 +329,19 @@ MembershipAction MembershipRules::as_learner(const Observation& seen, const Raft
     }
   }
   return {Kind::kWait};
+}
+
+// Beside a dead voter, one more would raise the quorum until it needed this node, which may be a new machine
+// that is yet to be set up right.
+MembershipAction MembershipRules::take_free_place(const Observation& seen, const RaftMember& own) const {
+  if (others_serving(seen, own) < majority_of(voters(seen) + 1)) {
+    for (const RaftMember& member : *seen.membership) {
+      if (answers(seen, member) || !can_spare(seen, member)) continue;
+      if (idle_for(seen, member) < kQuorumLostAfter) return {Kind::kWait};
+      return {.kind = Kind::kPromote, .member = own.id, .displaced = member.id};
+    }
+  }
+  return {Kind::kPromote, own.id};
 }
 
 MembershipAction MembershipRules::as_spare(const Observation& seen) {

@@ -88,6 +88,7 @@ class MembershipRules : public MembershipPolicy {
   MembershipAction as_stopped_member(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_voter(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_learner(const Observation& seen, const RaftMember& own);
+  MembershipAction take_free_place(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_spare(const Observation& seen);
   bool is_abandoned(const Observation& seen, const RaftMember& member) const;
   bool should_spread(const Observation& seen) const;

@@ -60,6 +60,23 @@ TEST(MembershipRules, TheOldestEtcdFounds) {
   EXPECT_EQ(after(0s, 1, seen).kind, Kind::kFound);
 }
 
+TEST(MembershipRules, AFounderWhoseEtcdCantStartLosesItsTurn) {
+  Observation seen = cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, kBlank}});
+  for (NodeId failure = 0; failure < 20; ++failure) {
+    const NodeId founder = failure / 3 % 3;
+    for (const NodeId id : seen.nodes) EXPECT_EQ(after(0s, id, seen).kind == Kind::kFound, id == founder);
+    seen.answers[founder].failed_starts++;
+  }
+}
+
+TEST(MembershipRules, AFounderThatNobodyJoinedMakesWay) {
+  Observation seen = cluster_of(3, {{0, {.running = true, .serving = true, .has_data = true}}, {1, kBlank}},
+                                std::vector{voter(0)});
+  EXPECT_EQ(after(0s, 0, seen).kind, Kind::kNone);
+  seen.answers[1] = kServing;
+  EXPECT_EQ(after(0s, 0, seen).kind, Kind::kStop);
+}
+
 TEST(MembershipRules, AnIntactMemberRestartsOnceAMajorityHasComparedItsDisk) {
   Observation seen =
       cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});

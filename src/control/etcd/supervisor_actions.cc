@@ -144,13 +144,13 @@ void EtcdSupervisor::act(const MembershipAction& action) {
 // Through another voter, so that the promotion can follow at once.
 void EtcdSupervisor::displace(uint64_t voter) {
   const auto stays = [&](const RaftMember& member) {
-    return member.id != voter && !member.learner && member.node;
+    return member.id != voter && !member.learner && member.node && answers_->contains(*member.node);
   };
   const auto other = std::ranges::find_if(quorum_->membership, stays);
   SG_CHECK(other != quorum_->membership.end());
   quorum_->endpoint = nodes_.at(*other->node);
   etcd_.remove(quorum_->endpoint, voter);
-  spdlog::info("etcd: removed member {:x}, which shares a rack or a machine with another", voter);
+  spdlog::info("etcd: removed member {:x}, whose place this node takes", voter);
 }
 
 void EtcdSupervisor::continue_restoring(const Catalog& catalog) {
