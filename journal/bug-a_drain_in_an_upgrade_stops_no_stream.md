@@ -1,9 +1,12 @@
-# In mid-upgrade, a move whose newcomer dies stops its stream
+# In mid-upgrade, a move whose newcomer died stopped its stream
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing the fixes to moves.
+**Found by:** a model that wrote none of the code, testing the fixes to moves.
 
-The stream had two of its three replicas, and took nothing while the drain ran.
+**How it showed, and why:** The stream had two of its three replicas, and took nothing while the drain ran. The upgraded replica [undid the move](bug-a_move_whose_newcomer_dies_stops_no_stream.md),
+but the command repeats its change at the first node that answers. That one ran 0.3.0, and began the move again.
 
-**Cause, as read.** [Undoing a move](bug-a_move_whose_newcomer_dies_stops_no_stream.md) doesn't take effect beside nodes of 0.3.0.
+**Fix:** Commands ask upgraded nodes first. Until the cluster's version rises, any upgraded node that sees a stuck move undoes it, and not only a replica.
 
-**Test.** `tests/bugs/open/a_drain_in_an_upgrade_stops_no_stream.py`.
+**Test:** `tests/bugs/fixed/a_drain_in_an_upgrade_stops_no_stream.py`.
+
+**Cost:** None. A command of 0.3.0 still has that release's bug until the nodes are upgraded.

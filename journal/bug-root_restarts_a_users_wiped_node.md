@@ -1,9 +1,9 @@
-# Root's `up` gives a wiped node another owner
+# Root's `up` gave a wiped node another owner
 
-**Open, and no fix has been tried.** A model that wrote none of the code found it, testing operators' tools.
+**Found by:** a model that wrote none of the code, testing operators' tools.
 
-That node becomes user 65533, which the others turn away.
+**How it showed, and why:** That node became user 65533, whom the others turn away. It had no directory to tell it its owner.
 
-**Cause, as read.** `account_for` has no directory to tell it the owner.
+**Fix:** Root's `up` first makes a missing directory for the owner of the other nodes' directories, or else of the node's log.
 
-**Test.** `tests/bugs/open/root_restarts_a_users_wiped_node.py`.
+**Test:** `tests/bugs/fixed/root_restarts_a_users_wiped_node.py`. It costs nothing.

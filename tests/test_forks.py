@@ -153,6 +153,9 @@ def test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster(
         if others_run:
             check(first, "stream", 1)
         else:
+            assert "knows only 1 of the cluster's 3 nodes" in cluster.node(0)["problem"]
+            with pytest.raises(sg.Error, match="knows only 1 of the cluster's 3 nodes"):
+                sg.Cluster(cluster.file).open_producer("stream", CIRCUIT)
             for node in (1, 2):
                 running.enter_context(run_node(cluster, node))
             assert wiped.wait(120) == 1

@@ -39,20 +39,18 @@ def test_a_lone_node_notices_that_its_journal_went_back(make_cluster: MakeCluste
     check(cluster, "early", 1)
 
 
-def test_a_stream_whose_id_another_history_gave_out_is_kept_or_named(cluster: Cluster) -> None:
+def test_a_stream_whose_id_another_history_gave_out_is_kept(cluster: Cluster) -> None:
     cluster.down()
     copies = [shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in (0, 1)]
     cluster.up()
     cluster.kill(1)  # So that node 2 must save the rounds.
     write(cluster, "precious", 1)
-    (precious,) = cluster.status()["streams"]
     cluster.down()
     for node, copy in enumerate(copies):
         put_back(cluster, node, copy)
     start(cluster, 0, 1)  # Nobody knows that these are old.
     wait_until(lambda: cluster.node(0)["state"] == cluster.node(1)["state"] == "serving")
     write(cluster, "other", 2)
-    (other,) = cluster.status()["streams"]
     wait_until(lambda: saved_catalog_names(cluster, 0, "other"))
     cluster.down()
     shutil.rmtree(disk(cluster, 1) / "control")
@@ -60,15 +58,8 @@ def test_a_stream_whose_id_another_history_gave_out_is_kept_or_named(cluster: Cl
     cluster.run("recover", "--yes")
     start(cluster, 2)
     wait_until(lambda: saved_catalog_names(cluster, 2, "other"))
-    if other["id"] != precious["id"]:  # They are nearly always equal.
-        wait_until(
-            lambda: cluster.run("recover", "--yes") and "precious" in cluster.run("stream", "list").stdout
-        )
-        return check(cluster, "precious", 1)
-    wait_until(lambda: "set aside rounds of precious of " in cluster.node(2)["problem"])
-    assert "  precious of " in cluster.run("recover").stdout
-    assert "  precious of " in cluster.run("recover", "--yes").stdout
-    wait_until(lambda: list(disk(cluster, 2).glob("journal/aside-*/*.segment")))
+    wait_until(lambda: cluster.run("recover", "--yes") and "precious" in cluster.run("stream", "list").stdout)
+    check(cluster, "precious", 1)
     assert "precious" not in cluster.node(2)["problem"]
     check(cluster, "other", 2)
 

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from harness import PROGRAM, Cluster, free_address, kill, wait_until
+from test_catalog_disks import put_back, start, write
 
 
 def members(cluster: Cluster) -> list[int]:
@@ -56,16 +57,56 @@ def test_a_removed_node_passes_for_no_new_one(make_cluster: Callable[..., Cluste
         kill(removed)
 
 
-def test_a_slow_addition_writes_the_present_members(cluster: Cluster) -> None:
-    copy = Path(shutil.copy(cluster.file, cluster.directory / "copy.toml"))
+def test_a_slow_addition_writes_the_present_members(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(4)
+    other = Cluster(cluster.directory)
+    other.file = Path(shutil.copy(cluster.file, cluster.directory / "copy.toml"))
     with cluster.file.open() as held:
         fcntl.flock(held, fcntl.LOCK_EX)
-        with adding(cluster.file, 3, free_address()):
-            wait_until(lambda: 3 in members(cluster))
-            with adding(copy, 4, free_address()):
-                pass
+        with adding(cluster.file, 4, free_address()):
+            wait_until(lambda: 4 in members(cluster))
+            other.run("machine", "remove", 3)
             held.close()
-    assert "id = 4\n" in cluster.file.read_text()
+    assert "id = 3\n" not in cluster.file.read_text()
+
+
+def test_two_additions_that_wait_leave_room_for_a_failure(cluster: Cluster) -> None:
+    with adding(cluster.file, 3, free_address()):
+        pass
+    words = [PROGRAM, "machine", "add", "--id", "4", "--address", free_address(), "--cluster", cluster.file]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as second:
+        try:
+            assert any("waiting for node" in line for line in second.stderr or ())
+            cluster.kill(2)
+            cluster.kill(1)
+            start(cluster, 1)
+            write(cluster, "stream", 1)
+            cluster.up("--only", 3)
+            wait_until(lambda: "id = 4\n" in cluster.file.read_text())
+            cluster.up("--only", 4)
+            assert second.wait(300) == 0
+        finally:
+            second.kill()
+
+
+def test_a_newcomer_that_votes_beside_a_dead_node_may_lose_its_disk(cluster: Cluster) -> None:
+    cluster.kill(2)
+    with adding(cluster.file, 3, free_address()):
+        pass
+    cluster.up("--only", 3)
+    assert cluster.node(3)["etcd_voter"]
+    cluster.kill(3)
+    put_back(cluster, 3, None)
+    cluster.up()
+
+
+def test_the_cluster_file_keeps_its_mode(cluster: Cluster) -> None:
+    cluster.file.chmod(0o646)
+    with adding(cluster.file, 3, free_address()):
+        wait_until(
+            lambda: "id = 3\n" in cluster.file.read_text() and cluster.file.stat().st_mode & 0o777 == 0o646,
+            60,
+        )
 
 
 def test_a_padded_id_names_no_other_machine(cluster: Cluster) -> None:

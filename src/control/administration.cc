@@ -147,6 +147,27 @@ ClusterStatus Administration::current_status() const {
   return status();
 }
 
+// Majorities excuse only one member that has yet to start, so a second would count as a failure.
+Catalog Administration::register_in_turn(const Member& member, std::optional<NodeId> replaces) const {
+  while (true) {
+    const Catalog before = change(NoChange{});
+    const auto ids = before.members | std::views::keys;
+    const auto other =
+        std::ranges::find_if(ids, [&](NodeId id) { return id != replaces && before.has_never_come(id); });
+    if (other != ids.end() && !before.members.contains(member.id)) {
+      wait_for(fmt::format("node {0} to start first, or for `seamgrid machine remove {0}`", *other),
+               [&] { return !change(NoChange{}).has_never_come(*other); });
+      continue;
+    }
+    try {
+      client_.change(cluster_.members(), RegisterNode{member, before.revision});
+      return change(NoChange{});
+    } catch (const Error& error) {
+      if (std::string_view(error.what()) != kOvertaken) throw;
+    }
+  }
+}
+
 void Administration::add_machine(const Member& member, std::optional<NodeId> replaces) {
   check_host(member.host);
   if (member.port == 0) throw Error("a node can't have port 0");
@@ -166,7 +187,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   }
 
   const Member arriving = with_rack(member, replaces, before, cluster_);
-  Catalog registered = change(RegisterNode{arriving});
+  Catalog registered = register_in_turn(arriving, replaces);
   if (registered.members.contains(member.id) && registered.members.at(member.id).rack != arriving.rack)
     registered = change(rack_of_machine(arriving, registered));
   try {
@@ -198,7 +219,8 @@ void Administration::drain(const DrainNode& command) const {
   const NodeId id = command.id;
   // A stream that moved to a set without a live majority would stand still.
   wait_for(fmt::format("the others to be healthy enough to spare node {}", id), [&] {
-    const ClusterStatus now = status();
+    ClusterStatus now = status();
+    now.overlook_reserves();
     const bool will_be_refused = !now.nodes.contains(id) || now.nodes.size() <= kLeastReplicas;
     return will_be_refused || now.why_needed(id, /*is_leaving=*/true).empty();
   });

@@ -1,6 +1,8 @@
 #include "control/cluster_file.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <asio/io_context.hpp>
@@ -175,8 +177,13 @@ void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& 
   cluster.nodes = nodes;
   const TomlTable table = read_table(path);
   const auto credentials = table.find("credentials");
+  struct stat before {};
+  if (stat(path.c_str(), &before) != 0) throw_errno("can't examine " + path.string());
   // A link to the file must stay one.
   write_with_credentials(std::filesystem::canonical(path), cluster, credentials ? credentials->text() : "");
+  // Nodes may read it as other users. Only root can give it away, and some file systems have no modes.
+  std::ignore = chown(path.c_str(), geteuid() == 0 ? before.st_uid : geteuid(), before.st_gid);
+  std::ignore = chmod(path.c_str(), before.st_mode & ACCESSPERMS);
 }
 
 void check_host(const std::string& host) {

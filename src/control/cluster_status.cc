@@ -9,6 +9,7 @@
 #include "base/printable.h"
 #include "catalog/cells.h"
 #include "catalog/history.h"
+#include "control/disk_room.h"
 #include "control/owed_entries.h"
 
 namespace seamgrid {
@@ -125,6 +126,12 @@ void ClusterStatus::check_any_answers() const {
   const auto telling =
       std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.refused; });
   throw Error("no node gave its status; the first failure was: {}", telling->second.failure);
+}
+
+void ClusterStatus::overlook_reserves() {
+  for (auto& [id, node] : nodes) {
+    if (node.reply && node.reply->report.trouble == kTroubleOfReserve) node.reply->report.trouble.clear();
+  }
 }
 
 NodeState ClusterStatus::state(NodeId id) const {

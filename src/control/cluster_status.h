@@ -37,6 +37,9 @@ struct ClusterStatus {
 
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;
+  /// A node whose disk is down to its reserve takes no new rounds, but can do its part in a move or a
+  /// recovery.
+  void overlook_reserves();
   NodeState state(NodeId id) const;
   /// Both sides of a fork may have used one term's number. Raft then takes their logs for the same, and each
   /// node is content with its own etcd.

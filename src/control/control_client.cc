@@ -1,5 +1,6 @@
 #include "control/control_client.h"
 
+#include <algorithm>
 #include <random>
 
 #include "base/random.h"
@@ -16,6 +17,16 @@ std::map<NodeId, Member> a_few_of_many(const std::map<NodeId, Member>& nodes) {
   if (nodes.size() > 3 * kFew)
     std::ranges::sample(nodes, std::inserter(few, few.end()), kFew, std::mt19937_64(random_id()));
   return few;
+}
+
+/// The node that is asked plans the change, and an earlier program has that release's mistakes.
+auto upgraded_first(const std::map<NodeId, Answer<EtcdReport>>& answers) {
+  std::vector<std::pair<NodeId, Answer<EtcdReport>>> ordered(answers.begin(), answers.end());
+  std::ranges::stable_partition(ordered, [](const auto& each) {
+    const std::optional<EtcdReport>& report = each.second.reply;
+    return report && !report->lost_quorum && report->program >= kProgramVersion;
+  });
+  return ordered;
 }
 
 }  // namespace
@@ -43,7 +54,8 @@ Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const Catal
   for (const auto& [id, answer] :
        ask_all<EtcdReport>(a_few_of_many(nodes), EtcdReportRequest{}, kPromptWithin)) {
     try {
-      if (answer.reply && !answer.reply->lost_quorum) return ask<Catalog>(nodes.at(id), change, seconds(10));
+      if (answer.reply && !answer.reply->lost_quorum && answer.reply->program >= kProgramVersion)
+        return ask<Catalog>(nodes.at(id), change, seconds(10));
     } catch (const Unavailable&) {
       break;
     }
@@ -53,7 +65,8 @@ Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const Catal
     std::string failure = "no node answers; is the cluster running?";
     bool any_answers = false;
     bool any_refuses = false;
-    for (const auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, patience)) {
+    for (const auto& [id, answer] :
+         upgraded_first(ask_all<EtcdReport>(nodes, EtcdReportRequest{}, patience))) {
       if (!answer.reply) {
         if (!any_answers && !any_refuses) failure = answer.failure;
         any_refuses |= answer.refused;

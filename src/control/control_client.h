@@ -29,23 +29,28 @@ class ControlClient {
   class Link {
    public:
     Link(const ControlClient& client, const Member& node)
-        : cluster_(client.cluster_), node_(node.id), http_({node.host, node.control_port}, client.tls_) {}
+        : cluster_(client.cluster_),
+          known_nodes_(client.known_nodes_),
+          node_(node.id),
+          http_({node.host, node.control_port}, client.tls_) {}
 
     /// As `ControlClient::ask`.
     template <class Reply, class Request>
     Reply ask(const Request& request, Duration timeout) {
-      return unpack<Reply>(bytes_of(post({cluster_, request}, timeout)));
+      return unpack<Reply>(bytes_of(post({cluster_, request, known_nodes_}, timeout)));
     }
 
    private:
     std::string post(const ControlRequest& request, Duration timeout);
 
     std::string cluster_;
+    uint32_t known_nodes_;
     NodeId node_;
     HttpClient http_;
   };
 
-  ControlClient(const ClusterFile& cluster, TlsIdentity tls) : cluster_(cluster.name), tls_(std::move(tls)) {}
+  ControlClient(const ClusterFile& cluster, TlsIdentity tls)
+      : cluster_(cluster.name), known_nodes_(cluster.nodes.size()), tls_(std::move(tls)) {}
 
   /// Throws `Error` if the node refuses, and `Unavailable` if it is worth asking again or elsewhere.
   template <class Reply, class Request>
@@ -82,6 +87,7 @@ class ControlClient {
 
  private:
   std::string cluster_;
+  uint32_t known_nodes_;
   TlsIdentity tls_;
 };
 

@@ -57,7 +57,8 @@ struct ControlRequest {
   std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest,
                AskWrites>
       body;
-  SG_FIELDS(cluster, body)
+  uint32_t known_nodes = 0;  ///< How many the caller's cluster file has. Releases before 0.4.0 don't say.
+  SG_FIELDS(cluster, body, known_nodes)
 };
 
 /// The answer to `AskStatus`. A user sees only their own streams in it.

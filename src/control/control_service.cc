@@ -4,6 +4,7 @@
 
 #include "base/printable.h"
 #include "control/credentials.h"
+#include "control/own_place.h"
 
 namespace seamgrid {
 namespace {
@@ -29,7 +30,7 @@ bool changes_administrator(const CatalogChange& change) {
 }  // namespace
 
 ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend backend)
-    : cluster_(cluster.name),
+    : cluster_(cluster),
       self_(self),
       backend_(std::move(backend)),
       server_({listen_host(cluster.node(self)), cluster.node(self).control_port},
@@ -75,18 +76,24 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   const std::string& name = http.peer_name;
   if (backend_.is_awaited_node && backend_.is_awaited_node(name)) {
     const auto request = unpack<ControlRequest>(bytes_of(http.body));
-    if (request.cluster == cluster_ && std::holds_alternative<EtcdReportRequest>(request.body))
+    if (request.cluster == cluster_.name && std::holds_alternative<EtcdReportRequest>(request.body))
       return pack(backend_.etcd_report());
   }
   const bool has_read_catalog = backend_.has_read_catalog();
   const Caller caller = backend_.identify(name);
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
-  if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
+  if (request.cluster != cluster_.name) throw Unavailable("it belongs to cluster \"{}\"", cluster_.name);
 
   if (const auto* wanted = std::get_if<EtcdReportRequest>(&request.body)) {
     const bool looks = wanted->look_for && caller.role == Caller::Role::kNode;
     return pack(looks ? backend_.look_for(*wanted->look_for) : backend_.etcd_report());
   }
+  backend_.catalog->read([&](const IndexedCatalog& catalog) {
+    check_is_callers_cluster(*catalog, cluster_, request.known_nodes);
+    if (std::holds_alternative<CatalogChange>(request.body) ||
+        std::holds_alternative<JobRequest>(request.body))
+      check_is_files_cluster(*catalog, cluster_);
+  });
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
   if (const auto* wanted = std::get_if<JobRequest>(&request.body)) {
     if (!has_read_catalog && caller.role != Caller::Role::kNode)

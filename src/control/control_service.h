@@ -2,6 +2,7 @@
 
 #include <semaphore>
 
+#include "catalog/copy.h"
 #include "catalog/keys.h"
 #include "control/control_client.h"
 #include "control/http_server.h"
@@ -25,6 +26,7 @@ class ControlService {
     std::function<void(const AcceptLosses&)> accept_losses;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;
     std::function<std::vector<EtcdEntry>(const AskWrites&)> writes;
+    const CatalogCopy* catalog = nullptr;
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);
@@ -35,7 +37,7 @@ class ControlService {
   Bytes answer(const HttpRequest& http) const;
   Catalog change(const Caller& caller, CatalogChange change) const;
 
-  const std::string cluster_;
+  const ClusterFile cluster_;
   const NodeId self_;
   const Backend backend_;
   mutable std::counting_semaphore<> readers_{48};

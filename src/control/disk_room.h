@@ -15,6 +15,8 @@ inline std::optional<uint64_t> free_bytes_of_node(const std::filesystem::path& d
   return free != UINT64_MAX ? std::optional(free) : std::nullopt;
 }
 
+constexpr const char* kTroubleOfReserve = "its disk is full, but for the reserve of 512 MiB";
+
 /// Of a disk's free bytes, those that users' data may take. The rest is left for etcd's log and snapshots,
 /// and the journal's spare segments.
 constexpr uint64_t beyond_reserve(uint64_t free_bytes) {

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -164,6 +166,23 @@ ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) con
   return cluster;
 }
 
+// A node that root starts becomes its directory's owner, and nodes turn other users away.
+void LocalCluster::make_data_dir_for_owner(const ClusterFile& cluster, NodeId id) const {
+  std::vector<Path> signs;
+  std::ranges::transform(cluster.nodes, std::back_inserter(signs),
+                         [this](const Member& node) { return data_dir(node.id); });
+  signs.push_back(log(id));
+  struct stat owned {};
+  const auto is_a_users = [&](const Path& sign) {
+    return stat(sign.c_str(), &owned) == 0 && owned.st_uid != 0;
+  };
+  if (std::filesystem::exists(data_dir(id)) || std::ranges::none_of(signs, is_a_users)) return;
+  make_directories(data_dir(id));
+  std::filesystem::permissions(data_dir(id), std::filesystem::perms::owner_all);
+  if (lchown(data_dir(id).c_str(), owned.st_uid, owned.st_gid) != 0)
+    throw_errno("can't give away " + data_dir(id).string());
+}
+
 void LocalCluster::up(const LocalClusterOptions& options) const {
   find_etcd();
   make_directories(directory_);
@@ -183,6 +202,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
     if (started.size() < wanted.size()) running = processes();
     for (const Member& member : wanted) {
       if (started.contains(member.id) || running.contains(member.id)) continue;
+      if (geteuid() == 0) make_data_dir_for_owner(cluster, member.id);
       std::vector<std::string> arguments = command(member.id);
       arguments.insert(arguments.end(), {"--dir", data_dir(member.id), "--units", std::to_string(units)});
       if (options.shared) arguments.emplace_back("--shared");
@@ -196,7 +216,8 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
         throw Error("node {} ended: {} (see {}); any others were left running", id, last_log_line(log(id)),
                     log(id).string());
     }
-    const ClusterStatus status = gather_status(cluster, client, 2s, CatalogCopies::kNewest);
+    ClusterStatus status = gather_status(cluster, client, 2s, CatalogCopies::kNewest);
+    status.overlook_reserves();
     for (const auto& [id, node] : status.nodes) {
       if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > kMostFailedStarts) {
         throw Error("node {}: {}; the nodes were left running", id, status.problem(id));

@@ -49,6 +49,7 @@ class LocalCluster {
   size_t down() const;
 
  private:
+  void make_data_dir_for_owner(const ClusterFile& cluster, NodeId id) const;
   /// How a node's command line begins.
   std::vector<std::string> command(NodeId id) const;
   ClusterFile read_or_create(const LocalClusterOptions& options) const;

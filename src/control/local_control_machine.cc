@@ -134,6 +134,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .accept_losses = backend.accept_losses,
                                        .jobs = std::bind_front(&JobService::answer, host),
                                        .writes = std::bind_front(&WriteRelay::answer, &relay_),
+                                       .catalog = backend.catalog,
                                    });
 }
 

@@ -72,6 +72,26 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
   return listed != members.end() && etcd_peer_address(listed->second) != etcd_peer_address(node);
 }
 
+void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes) {
+  const size_t ever = std::max(catalog.members.size() + catalog.former_members.size(), cluster.nodes.size());
+  if (callers_nodes <= 2 * ever) return;
+  throw Unavailable("it knows only {} of the cluster's {} nodes; restart it with the present cluster file",
+                    ever, callers_nodes);
+}
+
+// Release 0.2.0 recorded no removals, so a lower id may be a former member's.
+void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) {
+  const NodeId last = cluster.nodes.back().id;
+  if (catalog.members.lower_bound(last) != catalog.members.end() || catalog.has_removed(last)) return;
+  const size_t listed = std::ranges::count_if(
+      cluster.nodes, [&](const Member& node) { return catalog.members.contains(node.id); });
+  if (2 * listed > catalog.members.size()) return;
+  throw Unavailable(
+      "its cluster file lacks half of the members, and has node {}, which its disk never knew; after a "
+      "restore, run `seamgrid recover`",
+      last);
+}
+
 void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
   const Member& node = cluster.node(self);
   DataDirectory directory(data_dir, cluster, self);

@@ -2,6 +2,7 @@
 
 // Whether a node's directory belongs where its cluster file puts it.
 
+#include "catalog/catalog.h"
 #include "control/etcd/report.h"
 
 namespace seamgrid {
@@ -10,6 +11,13 @@ namespace seamgrid {
 bool is_outnumbered(uint64_t own, const ClusterFile& cluster, const std::map<NodeId, EtcdReport>& answers);
 
 bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& members);
+
+/// Throws `Unavailable` if a caller that knows of so many nodes must mean another cluster. A wiped node with
+/// the file from before its cluster grew can't tell that it isn't new.
+void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes);
+/// Throws `Unavailable` if the node's file has later machines in place of half of the members. Its callers
+/// then mean those, and the members may be a live cluster of which this is a backup.
+void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster);
 
 /// A directory whose catalog has this node at another address may be a copy of one that runs there, and all
 /// the addresses in it those of a live cluster. So may one that has half of the nodes elsewhere, or some that

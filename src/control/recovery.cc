@@ -528,6 +528,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
         if (node.reply) node.reply->report.streams_catching_up -= node.reply->report.streams_without_quorum;
       }
       now.unsure.clear();
+      now.overlook_reserves();
       // A full disk may hold up its own node for good, but not the cluster.
       const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
       if (size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=
@@ -545,8 +546,8 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
         Clock::now() - last_change > std::min<Duration>(kTimeToObey, cluster_.timeout / 2)) {
       throw Error(
           "the catalog serves, but streams wait for node {}; start it, with an empty directory if its disk "
-          "is gone, and run this again",
-          fmt::join(report.absent, " or "));
+          "is gone, and run this again{}",
+          fmt::join(report.absent, " or "), obstacles(now));
     }
     return false;
   });

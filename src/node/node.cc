@@ -506,8 +506,7 @@ class Node::State final : roundlog::Host {
     if (!longest_turns_.empty()) report.longest_turn_us = longest_turns_.front().second / 1us;
     const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
-    if (report.trouble.empty() && is_at_reserve_)
-      report.trouble = "its disk is full, but for the reserve of 512 MiB";
+    if (report.trouble.empty() && is_at_reserve_) report.trouble = kTroubleOfReserve;
     report.counters = {
         {"bytes_from_clients", traffic_.bytes_from_clients}, {"bytes_of_rounds_saved", log.bytes_saved},
         {"bytes_to_clients", traffic_.bytes_to_clients},     {"defects_decoded", traffic_.defects_decoded},

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "control/credentials.h"
+#include "control/own_place.h"
 #include "node/request_handler.h"
 
 namespace seamgrid {
@@ -283,7 +284,7 @@ void Session::on_users_changed() {
 void Session::on_members_changed() {
   if (!caller_ || loan_) return;
   if (is_stranger_ && peer_ && parts_.control.catalog().members.contains(*peer_)) is_stranger_ = false;
-  wire::Welcome welcome;
+  wire::Welcome welcome{.program = kProgramVersion, .version = parts_.control.catalog().version};
   for (const auto& [id, member] : parts_.control.catalog().members) welcome.members.push_back(member);
   channel_.send(welcome);
 }
@@ -309,6 +310,10 @@ void Session::handle(const wire::Hello& hello) {
   if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
     throw Error("{}{} of cluster \"{}\": the cluster file is another's, or out of date",
                 wire::Rejected::kMisdirected, parts_.self, parts_.cluster.name);
+  }
+  if (!hello.from && !hello.borrows_units) {
+    check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, hello.known_nodes);
+    check_is_files_cluster(parts_.control.catalog(), parts_.cluster);
   }
   if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||
       (hello.is_generator && !hello.from))

@@ -39,13 +39,17 @@ struct Hello {
   /// The caller is that node's generator. It sends `JobMail` only after `GeneratorPresence`, which a node of
   /// an earlier release never sends.
   bool is_generator = false;
-  SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator)
+  uint32_t known_nodes = 0;  ///< How many a client takes the cluster to have.
+  SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator, known_nodes)
 };
 
 /// The answer to Hello. It comes again when the members change.
 struct Welcome {
   std::vector<Member> members;
-  SG_FIELDS(members)
+  // The node's, and its catalog's. Releases before 0.4.0 say neither.
+  ClusterVersion program = ClusterVersion::k4;
+  ClusterVersion version = ClusterVersion::k1;
+  SG_FIELDS(members, program, version)
 };
 
 /// The node will hear no more on this connection.

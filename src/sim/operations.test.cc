@@ -23,12 +23,12 @@ bool has_majority(const std::vector<NodeId>& nodes, const Nodes& away) {
 }
 
 ClusterOptions draw_cluster(uint64_t seed, bool tracing) {
-  constexpr std::array<std::pair<NodeId, uint32_t>, 8> kShapes{
-      {{3, 0}, {5, 3}, {4, 0}, {6, 3}, {5, 0}, {7, 3}, {4, 3}, {8, 5}}};
+  constexpr std::array<std::pair<NodeId, uint32_t>, 10> kShapes{
+      {{3, 0}, {5, 3}, {4, 0}, {6, 3}, {5, 0}, {7, 3}, {4, 3}, {8, 5}, {7, 0}, {9, 0}}};
   World dice(~seed);
   ClusterOptions options{.tracing = tracing};
   std::tie(options.nodes, options.replicas) = kShapes[seed % kShapes.size()];
-  if (options.nodes >= 7 && dice.chance(0.2)) options.nodes += 4;
+  if (options.nodes >= 7 && options.replicas != 0 && dice.chance(0.2)) options.nodes += 4;
   if (dice.chance(0.3)) options.network.most_delay = 5ms;
   if (dice.chance(0.4)) options.limits.replace_after_s = 2;
   return options;

@@ -164,8 +164,21 @@ std::vector<NodeId> Links::usable() const {
   return ids;
 }
 
+ClusterVersion Links::possible_version() const {
+  ClusterVersion version = ClusterVersion::k1;
+  size_t awaited = 0;
+  for (const auto& [id, node] : nodes_) {
+    if (node.welcome) version = std::max(version, node.welcome->version);
+    awaited += !node.welcome && node.link.trouble().empty() ? 1 : 0;
+  }
+  return 2 * awaited > nodes_.size() ? kProgramVersion : version;
+}
+
 std::vector<NodeId> Links::usable_for_catalog() {
   std::vector<NodeId> ids = usable();
+  const ClusterVersion version = possible_version();
+  std::erase_if(ids,
+                [&](NodeId id) { return nodes_.at(id).welcome && nodes_.at(id).welcome->program < version; });
   const auto is_unfit = [&](NodeId id) { return view_.is_unfit(id); };
   if (!std::ranges::all_of(ids, is_unfit)) {
     std::erase_if(ids, is_unfit);
@@ -228,6 +241,7 @@ std::optional<std::string> Links::rejection() const {
 wire::Hello Links::hello_to(NodeId node) const {
   wire::Hello hello = hello_;
   hello.to = node;
+  hello.known_nodes = members_.size();
   return hello;
 }
 

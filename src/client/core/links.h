@@ -110,6 +110,8 @@ class Links {
   Node* use(NodeId id);
   void send_append(NodeId id, const roundlog::Request& request);
   bool is_down(NodeId id, Time now) const;
+  /// The cluster's. A node of an older program has gone back, and can't read the catalog.
+  ClusterVersion possible_version() const;
   wire::Hello hello_to(NodeId node) const;
   void set_members(const std::vector<Member>& members);
   /// Among the nodes that are still connected. One that hangs up may have left the cluster, with an old list.

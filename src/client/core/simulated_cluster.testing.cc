@@ -108,7 +108,8 @@ void SimulatedCluster::on_message(Wire& wire, const wire::ToNode& message) {
   received.push_back({loop.now(), wire.node, message});
   if (!hears(wire.node, message)) return;
   if (rejects.contains(wire.node)) return wire.deliver(wire::Rejected{rejects.at(wire.node)});
-  if (std::holds_alternative<wire::Hello>(message)) wire.deliver(wire::Welcome{members_});
+  if (std::holds_alternative<wire::Hello>(message))
+    wire.deliver(wire::Welcome{members_, kProgramVersion, kProgramVersion});
   if (std::holds_alternative<wire::Ping>(message)) wire.deliver(wire::Ping{});
   if (const auto* request = std::get_if<roundlog::Request>(&message)) {
     if (const auto reply = reply_to(*request)) wire.deliver(*reply);
