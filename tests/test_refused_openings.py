@@ -68,6 +68,7 @@ def test_a_run_goes_on(cluster_file: Path) -> None:
 def append_as_one_batch(cluster_file: Path, name: str) -> None:
     """The first of its two notes ends with a shot, after 4,096 rounds."""
     device = sg.Cluster(cluster_file).open_device(name, surface_code(3, 4), when_full="raise")
+    device.append_measurements(np.zeros(41, bool))  # A first call's batches aren't joined.
     device.append_measurements(np.zeros(1024 * 41 + 16, bool))
 
 
@@ -77,4 +78,4 @@ def test_a_device_resumes_from_the_last_note_of_a_joined_batch(cluster_file: Pat
         pool.apply(append_as_one_batch, (cluster_file, name))
     client = sg.Cluster(cluster_file)
     client.open_producer(name, surface_code(3, 4))  # The nodes then know the batch to be committed.
-    assert client.open_device(name, surface_code(3, 4)).position == (1024, 16)
+    assert client.open_device(name, surface_code(3, 4)).position == (1025, 16)
