@@ -20,4 +20,16 @@ still start. So it does if the file has more than half as many nodes as before, 
 
 **Cost:** A field is appended to the saved catalog.
 
-**What is left:** A backup that an earlier release made has no such ids. A drill that has most of the nodes at their own addresses is a restore of the cluster itself. So is one that names enough new nodes, while the live ones are silent as it starts.
+## The three cases that this left
+
+| The drill's file | Now |
+|---|---|
+| Names new nodes, and the live ones are silent as it starts | The node must run, for `recover`. But it turns clients and commands away for as long as its file lacks half of the catalog's members and names a later machine. So does an intact node that slept through most replacements, until it has caught up. |
+| Omits the others, and a release before 0.3.0 made the backup | The journal's files show that they are a copy, which is then taken to have run with all members. Such a backup of a grown cluster's first node needs the present file. |
+| Has most nodes at their own addresses | **Open.** |
+
+The scripts are `a_drill_spares_a_live_cluster_that_was_silent.py` and `a_drill_of_an_earlier_backup_spares_the_live_cluster.py`, in `tests/bugs/fixed`.
+
+**Why the last can't be fixed:** One idea was that a copy joins live members only on a flag. But such a file names the live nodes, so commands reach those without the copy, whether it runs or not.
+Nothing in a request says that it was meant for a drill. The flag would also keep every restored minority from rejoining by itself. `tests/bugs/open/a_drill_with_the_live_file_spares_the_live_cluster.py` shows it.
+Nor is the live cluster safe from a drill's `recover --gone`, which takes the operator's word that those machines have left.

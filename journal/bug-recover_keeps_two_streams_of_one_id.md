@@ -16,7 +16,9 @@ A node that missed the recovery, and meets the other stream first, holds its own
 
 **Wrong guess:** that a replica must write all its entries again. One record says that the earlier ones now count as another stream's, and the journal frees its oldest segments first, so that record outlives them.
 
-**Also:** if both histories had begun one run of a job, it got two streams for each place. The higher id now stays the run's, and the other becomes temporary.
+**Also:** if both histories had begun one run of a job, it got two streams for each place. The longer now stays the run's, and the other becomes temporary.
+The first version of that had two bugs, which a model that wrote none of the code found. It kept the higher id, which could be the far shorter stream. And running nodes aborted when a stream left its run, so they now start again.
+See [their entry](bug-recover_ends_no_node_whose_job_both_histories_began.md).
 
 **Tests:** `test_recover_keeps_the_streams_to_which_two_histories_gave_one_id`, `Rebuild.GivesANewIdOnce*`, `Rebuild.LeavesARunOneStream*`, `JournalTest.ARenumberedStream*`, and the catalog's simulator, which no longer excuses a stream that is only named.
 

@@ -77,7 +77,7 @@ void check_records_agree(const Catalog& one, const Catalog& other) {
 bool accounts_for_streams(const Catalog& copy, const Catalog& offered) {
   return std::ranges::all_of(copy.streams, [&](const auto& known) {
     const StreamRecord* const stream = offered.stream(known.first);
-    return stream != nullptr ? stream->token == known.second.token
+    return stream != nullptr ? stream->token == known.second.token && stream->job_run == known.second.job_run
                              : offered.deleted(copy.with_origin(known.second));
   });
 }

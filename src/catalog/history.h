@@ -21,7 +21,7 @@ Ancestry ancestry(const Catalog& copy, const Catalog& offered);
 /// that, which shows damage that no checksum covers, such as a record that has gone.
 void check_records_agree(const Catalog& one, const Catalog& other);
 
-/// Whether each stream of `copy` is either in `offered`, or deleted there.
+/// Whether each stream of `copy` is either in `offered`, for the same run, or deleted there.
 bool accounts_for_streams(const Catalog& copy, const Catalog& offered);
 
 }  // namespace seamgrid

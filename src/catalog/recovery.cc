@@ -63,13 +63,10 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   result.ids[stream.token] = stream.id;
   if (const StreamRecord* const namesake = merged.stream(stream.user, stream.name)) {
     StreamRecord earlier = *namesake;
-    // Both histories may have begun one run, whose counts go by the higher id. The rounds are the same.
-    const bool is_of_same_run = stream.job_run != 0 && stream.job_run == earlier.job_run;
     // Of one history's two streams, the earlier had been deleted before the later took its name.
-    const bool may_be_later = !is_renumbered && !merged->deleted(stream.id);
-    StreamRecord& loser = earlier.id < stream.id && (is_of_same_run || may_be_later) ? earlier : stream;
+    StreamRecord& loser =
+        !is_renumbered && earlier.id < stream.id && !merged->deleted(stream.id) ? earlier : stream;
     result.renamed[loser.id] = std::exchange(loser.name, fmt::format("recovered-{}", loser.id));
-    if (is_of_same_run) std::tie(loser.job_run, loser.temporary) = std::pair(0, true);
     merged.apply({merged->revision, {earlier}});
   }
   merged.apply({merged->revision, {stream}});
@@ -257,6 +254,35 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);
   catalog.revision = base;
   return result;
+}
+
+void keep_longest_streams_of_runs(RebuiltCatalog& rebuilt, const std::map<uint64_t, uint64_t>& rounds) {
+  Catalog& catalog = rebuilt.catalog;
+  std::map<std::pair<RunTag, uint32_t>, std::vector<StreamId>> places;
+  for (const auto& [id, stream] : catalog.streams) {
+    if (stream.job_run != 0) places[{stream.job_run, stream.job_stream}].push_back(id);
+  }
+  StreamId last_given = catalog.revision;
+  for (const std::vector<StreamId>& rivals : places | std::views::values) {
+    if (rivals.size() == 1) continue;
+    StreamRecord longest = catalog.streams.at(std::ranges::max(rivals, {}, [&](StreamId id) {
+      const auto known = rounds.find(catalog.streams.at(id).token);
+      return std::pair(known != rounds.end() ? known->second : 0, !rebuilt.renamed.contains(id));
+    }));
+    for (const StreamId id : rivals) {
+      StreamRecord& rival = catalog.streams.at(id);
+      if (const auto renamed = rebuilt.renamed.extract(id)) longest.name = renamed.mapped();
+      std::tie(rival.name, rival.job_run, rival.temporary) =
+          std::tuple(fmt::format("recovered-{}", id), 0, true);
+    }
+    if (longest.id != rivals.back()) {  // The run's counts go by the highest id.
+      last_given = unused_id(catalog, last_given);
+      catalog.streams.erase(longest.id);
+      rebuilt.ids[longest.token] = longest.id = last_given;
+      take_out_of_gaps(longest.id, catalog.lineage);
+    }
+    catalog.streams[longest.id] = longest;
+  }
 }
 
 void prefer_held_results(std::map<NodeId, Catalog>& copies,

@@ -35,6 +35,10 @@ uint64_t recovery_base(uint64_t newest, int64_t unix_seconds = 0);
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
                                const std::map<NodeId, std::vector<StreamRecord>>& unlisted = {});
 
+/// Two histories may have begun one run. Of the streams for each of its places, the one with most `rounds`
+/// (by token) stays the run's. The others have the same rounds, and become temporary.
+void keep_longest_streams_of_runs(RebuiltCatalog& rebuilt, const std::map<uint64_t, uint64_t>& rounds);
+
 /// Where no node holds the result that a copy gives a job's last run, gives it an end whose result one holds.
 /// `lacked` has, for each node, the runs whose results in its own copy it lacks.
 void prefer_held_results(std::map<NodeId, Catalog>& copies,

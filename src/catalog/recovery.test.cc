@@ -118,10 +118,20 @@ TEST(Rebuild, GivesANewIdOnceToAStreamWhoseIdAnotherHistoryGaveOut) {
 
 TEST(Rebuild, LeavesARunOneStreamForEachOfItsPlaces) {
   for (const StreamId other_id : {1024, 1152}) {
-    std::map<NodeId, Catalog> copies{{0, branch(31, 1024, "job/0", 3000)},
-                                     {1, branch(32, other_id, "job/0", 2000)}};
-    for (auto& [node, copy] : copies) copy.streams.rbegin()->second.job_run = 5;
-    EXPECT_EQ(IndexedCatalog(recovered_from(copies)).counts().of_jobs(), 1U);
+    for (const uint64_t longer : {31, 32}) {
+      std::map<NodeId, Catalog> copies{{0, branch(31, 1024, "job/0", 3000)},
+                                       {1, branch(32, other_id, "job/0", 2000)}};
+      for (auto& [node, copy] : copies) copy.streams.rbegin()->second.job_run = 5;
+      RebuiltCatalog rebuilt = rebuild_catalog(copies, recovery_base(3000));
+      keep_longest_streams_of_runs(rebuilt, {{longer, 100}});
+      const IndexedCatalog catalog(rebuilt.catalog);
+      EXPECT_EQ(catalog.counts().of_jobs(), 1U);
+      const StreamRecord& kept = *catalog.stream("ada", "job/0");
+      EXPECT_TRUE(kept.token == longer && kept.job_run == 5);
+      const Catalog& shorter = copies.at(longer == 31 ? 1 : 0);
+      EXPECT_GT(kept.id, shorter.streams.rbegin()->first);
+      EXPECT_FALSE(accounts_for_streams(shorter, *catalog)) << "its nodes must start again";
+    }
   }
 }
 

@@ -12,6 +12,7 @@
 #include "control/own_place.h"
 #include "control/privileges.h"
 #include "job/host/local_host.h"
+#include "log/storage/copy_marks.h"
 #include "node/local_machine.h"
 
 namespace seamgrid {
@@ -29,6 +30,16 @@ void allow_all_descriptors() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+bool has_copied_journal(const Path& data_dir) {
+  std::error_code none;
+  std::map<std::filesystem::file_time_type, Path> segments;
+  for (const auto& file : std::filesystem::directory_iterator(data_dir / "journal", none)) {
+    if (file.path().extension() == ".segment") segments[file.last_write_time(none)] = file;
+  }
+  return !segments.empty() &&
+         roundlog::read_provenance(data_dir / "journal/mark", segments.rbegin()->second).is_copy;
 }
 
 /// False if the node is to be made again.
@@ -56,7 +67,8 @@ int serve(Arguments& arguments) {
   leave_root(options.cluster, options.id, arguments.machine.data_dir);
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
-  wait_for_own_place(arguments.machine.data_dir, options.cluster, options.id);
+  wait_for_own_place(arguments.machine.data_dir, options.cluster, options.id,
+                     has_copied_journal(arguments.machine.data_dir));
   keep_heap_warm();
   arguments.machine.on_socket_thread = share_warm_heap;
   arguments.machine.make_jobs = std::bind_front(make_local_job_host, options.cluster, options.id,

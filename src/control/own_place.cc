@@ -92,7 +92,7 @@ void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) 
       last);
 }
 
-void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
+void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self, bool is_copy) {
   const Member& node = cluster.node(self);
   DataDirectory directory(data_dir, cluster, self);
   const Catalog own = directory.load_catalog();
@@ -106,14 +106,16 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
     for (const Member& each : cluster.nodes) {
       if (is_listed_elsewhere(each, own.members)) moved.emplace(each.id, own.members.at(each.id));
     }
+    const auto& last_listed =
+        is_copy && directory.last_listed().empty() ? own.members : directory.last_listed();
     std::string cause;
     if (2 * moved.size() >= cluster.nodes.size() || has_been_removed(own, moved, cluster, self)) {
       cause = fmt::format("this directory has nodes {} at other addresses than the cluster file",
                           fmt::join(moved | std::views::keys, ", "));
-    } else if (leaves_the_cluster_out(own, directory.last_listed(), cluster, self)) {
+    } else if (leaves_the_cluster_out(own, last_listed, cluster, self)) {
       cause =
           fmt::format("the cluster file lacks half or more of nodes {}, with which this directory last ran",
-                      fmt::join(directory.last_listed() | std::views::keys, ", "));
+                      fmt::join(last_listed | std::views::keys, ", "));
     } else {
       return;
     }

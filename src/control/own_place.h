@@ -23,7 +23,8 @@ void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster);
 /// the addresses in it those of a live cluster. So may one that has half of the nodes elsewhere, or some that
 /// have since removed this one, and one whose file has dropped half of the nodes since its last run. No node
 /// may start on it, until the cluster file's nodes show that it is only old, or is another cluster's and can
-/// be set aside. Returns at once for any other directory.
-void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self);
+/// be set aside. Returns at once for any other directory. A copy that doesn't say what its last file had is
+/// taken to have had all members.
+void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self, bool is_copy);
 
 }  // namespace seamgrid

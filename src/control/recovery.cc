@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/history.h"
 #include "control/credentials.h"
 #include "control/disk_room.h"
 #include "control/etcd/membership_rules.h"
@@ -346,10 +347,16 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
   check_absent_have_no_quorum(status);
   prefer_held_results(copies, lacked_results);
   RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
+  std::map<uint64_t, uint64_t> rounds;
   for (const auto& [id, copy] : copies) {
     if (copy.identity != rebuilt.catalog.identity) continue;
+    for (const StreamReport& held : status.nodes.at(id).reply->report.streams) {
+      if (const StreamRecord* const stream = copy.stream(held.id))
+        rounds[stream->token] = std::max(rounds[stream->token], held.acknowledged);
+    }
     for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
   }
+  keep_longest_streams_of_runs(rebuilt, rounds);
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, file.node(id));
   take_new_addresses(file, status, rebuilt.catalog);
   check_none_is_shut_out(file, status, rebuilt.catalog);
@@ -360,6 +367,33 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
   const auto expected = status.nodes | std::views::keys;
   replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
   return rebuilt;
+}
+
+std::map<StreamId, StreamRecord> streams_at_risk(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
+  const bool all_are_old = std::ranges::any_of(
+      status.nodes | std::views::keys, [&](NodeId id) { return !status.catalog.members.contains(id); });
+  // A fork shows that disks went back, even if they haven't noticed yet, or have forgotten it.
+  const Catalog& newest = status.nodes.at(rebuilt.source).reply->catalog;
+  std::set<uint64_t> from_before_a_fork;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || ancestry(node.reply->catalog, newest) != Ancestry::kDiverged) continue;
+    for (const auto& [stream_id, stream] : node.reply->catalog.streams) {
+      if (const StreamRecord* const same = newest.stream(stream_id); same && same->token == stream.token)
+        from_before_a_fork.insert(stream.token);
+    }
+  }
+  std::map<StreamId, StreamRecord> at_risk;
+  // A node without a catalog can't yet say what it lacks.
+  for (const auto& [id, stream] : rebuilt.catalog.streams) {
+    const size_t others = std::ranges::count_if(stream.replicas, [&](NodeId node) {
+      return !status.nodes.contains(node) || !status.nodes.at(node).reply ||
+             !has_intact_disk(*status.nodes.at(node).reply);
+    });
+    if (all_are_old || others >= majority_of(stream.replicas.size()) || rebuilt.on_strangers.contains(id) ||
+        from_before_a_fork.contains(stream.token))
+      at_risk[id] = stream;
+  }
+  return at_risk;
 }
 
 void check_swaps(const RebuiltCatalog& rebuilt, const std::set<NodeId>& gone) {
@@ -450,18 +484,7 @@ RecoveryReport Recovery::examine() const {
   if (!report.rebuilt) return report;
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
-  const bool all_are_old = std::ranges::any_of(now.nodes | std::views::keys,
-                                               [&](NodeId id) { return !now.catalog.members.contains(id); });
-  // A node without a catalog can't yet say what it lacks.
-  for (const auto& [id, stream] : report.rebuilt->catalog.streams) {
-    const size_t others = std::ranges::count_if(stream.replicas, [&](NodeId node) {
-      return !now.nodes.contains(node) || !now.nodes.at(node).reply ||
-             !has_intact_disk(*now.nodes.at(node).reply);
-    });
-    if (all_are_old || others >= majority_of(stream.replicas.size()) ||
-        report.rebuilt->on_strangers.contains(id))
-      report.in_doubt[id] = stream;
-  }
+  report.in_doubt.merge(streams_at_risk(now, *report.rebuilt));
   return report;
 }
 

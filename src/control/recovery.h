@@ -41,6 +41,9 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base,
                             const std::set<NodeId>& named_gone = {});
 
+/// Those that may have lost rounds, whether or not their replicas have them in doubt.
+std::map<StreamId, StreamRecord> streams_at_risk(const ClusterStatus& status, const RebuiltCatalog& rebuilt);
+
 /// Throws `Error` if another machine would take the place of a member that isn't in `gone`. A
 /// removed machine that was wiped, and that an old cluster file names, looks just like a successor.
 void check_swaps(const RebuiltCatalog& rebuilt, const std::set<NodeId>& gone);

@@ -72,6 +72,16 @@ ClusterStatus forked() {
   return status;
 }
 
+TEST(Recovery, NamesAStreamFromBeforeAForkThoughItsDisksSeemIntact) {
+  ClusterStatus status = forked();
+  for (auto& [id, node] : status.nodes)
+    node.reply->catalog.streams[512] = {.id = 512, .name = "before", .replicas = {0, 1, 2}, .token = 1};
+  status.nodes[0].reply->catalog.streams[2048] = {
+      .id = 2048, .name = "after", .replicas = {0, 1, 2}, .token = 2};
+  const RebuiltCatalog rebuilt = rebuild_from({}, status, {}, 10'000);
+  EXPECT_THAT(streams_at_risk(status, rebuilt), testing::ElementsAre(testing::Key(512)));
+}
+
 TEST(Recovery, PassesOverAResultThatTheNodesSayTheyLack) {
   ClusterStatus status = forked();
   for (auto& [id, node] : status.nodes) {

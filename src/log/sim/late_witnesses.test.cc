@@ -50,6 +50,13 @@ TEST_F(LateWitnesses, ThatAreAllIntactFreeWhatWasSetAside) {
   EXPECT_EQ(dropped_after_start_of(4), 1);
 }
 
+TEST_F(LateWitnesses, DISABLED_FreeWhatAnEarlierRunSetAside) {
+  return_beside_two();
+  restart(0);
+  EXPECT_EQ(dropped_after_start_of(3), 0);
+  EXPECT_EQ(dropped_after_start_of(4), 1);
+}
+
 TEST_F(LateWitnesses, OfWhichOneIsOldLeaveItThere) {
   const Platter old = nodes[4].platter;
   return_beside_two();
