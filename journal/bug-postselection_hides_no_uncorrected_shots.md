@@ -5,7 +5,7 @@
 **Cause.** The check of a `decoder_dem` skipped errors that fire a postselected detector, though several can cancel there. It also missed errors that always happen.
 
 **Fix.** A shot can be corrected if each component without a boundary has an even number of defects. That and postselection are both linear, so Gaussian elimination decides it for all sets of errors.
-Errors that fire a herald of their own group are left out, since nothing can cancel that. Failing at the first uncorrected shot would have been simpler, but a rare one would pass on a second try.
+Errors that fire a herald of their own group are left out, since nothing can cancel that. The first fix missed that where a herald fires in most shots, as a tester found. Failing at the first uncorrected shot would have been simpler, but a rare one would pass on a second try.
 
 **Tests.** The last three of `test_decoder_dem.py`, the first against brute force.
 

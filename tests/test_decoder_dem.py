@@ -60,8 +60,10 @@ def test_errors_that_cancel_on_postselected_detectors_need_edges_too(tmp_path: P
     assert takes(tmp_path, noise, 5, ["D3 D4"], [0, 1, 2]) == syndromes.isdisjoint({8, 16})
 
 
-def test_errors_with_a_postselected_herald_need_none(tmp_path: Path) -> None:
-    assert takes(tmp_path, "HERALDED_ERASE(0.1) 0\nX_ERROR(0.1) 4", 6, ["D5 L0"], [0])
+@pytest.mark.parametrize("p", [0.1, 0.7, 0.9])
+def test_errors_with_a_postselected_herald_need_none(tmp_path: Path, p: float) -> None:
+    assert takes(tmp_path, f"HERALDED_ERASE({p}) 0 1\nX_ERROR(0.1) 4", 7, ["D6 L0"], [0, 1])
+    assert not takes(tmp_path, f"HERALDED_ERASE({p}) 0 1\nX_ERROR(0.1) 4", 7, ["D6 L0"], [0])
 
 
 def test_an_error_that_always_happens_needs_an_edge(tmp_path: Path) -> None:

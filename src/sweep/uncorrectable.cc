@@ -1,6 +1,7 @@
 #include "sweep/uncorrectable.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/disjoint_sets.h"
 #include "model/dem/observable_sets.h"
@@ -41,6 +42,7 @@ class ErrorParities {
  public:
   /// Errors with the same one exclude each other.
   using Group = uint64_t;
+  static constexpr Group kUsual = 0;
 
   ErrorParities(const Device& device, std::span<const uint64_t> postselected)
       : device_(device),
@@ -50,7 +52,7 @@ class ErrorParities {
         boundary_(components_.root(device.model.first_detector(length_, length_))),
         by_table_(device.noise.begin(), device.noise.end()) {}
 
-  /// The errors of a shot without faults count as one.
+  /// The errors of a shot without faults count as one, which comes last.
   template <class Test>
   bool all_of(const Test& test) {
     Parities usual;
@@ -70,7 +72,7 @@ class ErrorParities {
       }
     }
     cancel_pairs(usual);
-    return test(usual, ++independent);
+    return test(usual, kUsual);
   }
 
  private:
@@ -103,23 +105,32 @@ bool corrects_all_errors(const Device& device, std::span<const uint64_t> postsel
           [&](const Parities& parities, Group) { return std::ranges::none_of(parities, is_component); }))
     return true;
 
-  // Nothing cancels a detector that only one group flips, such as a herald.
+  // A detector that only one group flips is its herald. A kept shot's fault flips just those that usually
+  // fire.
   constexpr Group kSeveral = UINT64_MAX;
   std::vector<Group> flipped_by(postselected.size());
+  std::map<Group, Parities> usual_heralds;
   errors.all_of([&](const Parities& parities, Group group) {
     for (const uint32_t each : parities) {
-      if (!is_component(each))
+      if (is_component(each)) break;
+      if (group == ErrorParities::kUsual) {
+        usual_heralds[flipped_by[each]].push_back(each);
+      } else {
         flipped_by[each] = flipped_by[each] == 0 || flipped_by[each] == group ? group : kSeveral;
+      }
     }
     return true;
   });
+  const auto may_be_kept = [&](Parities heralds, Group group) {
+    std::erase_if(heralds, [&](uint32_t each) { return is_component(each) || flipped_by[each] != group; });
+    const auto usual = usual_heralds.find(group);
+    return usual == usual_heralds.end() ? heralds.empty() : heralds == usual->second;
+  };
 
   // Gaussian elimination of the postselected detectors. The earliest goes first, so sums stay near one round.
   std::vector<Parities> by_first(postselected.size());
   return errors.all_of([&](Parities& sum, Group group) {
-    if (std::ranges::any_of(sum,
-                            [&](uint32_t each) { return !is_component(each) && flipped_by[each] == group; }))
-      return true;
+    if (!may_be_kept(sum, group)) return true;
     while (!sum.empty() && !is_component(sum[0])) {
       Parities& known = by_first[sum[0]];
       if (known.empty()) known = sum;
