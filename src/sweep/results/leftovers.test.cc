@@ -134,8 +134,10 @@ TEST_F(KilledRun, FailedShotsAreFoundAgainAcrossSealsByTheNextRunWithTheirPoint)
     return count;
   };
   const StreamCount saved = add({0, 100});
+  StreamCount unsealed;
   for (const uint64_t first : {100, 601, 1102}) {
     add({first, 500});
+    if (first == 100) unsealed = count;
     ++source.sealed_off;
   }
   const auto saved_after = [&](const StreamCount& last, const std::vector<PreparedEntry>& next) {
@@ -159,6 +161,10 @@ TEST_F(KilledRun, FailedShotsAreFoundAgainAcrossSealsByTheNextRunWithTheirPoint)
   EXPECT_EQ(std::ranges::count(all, '\n'), count.errors);
   EXPECT_EQ(saved_after(in_cursor, entries), all);
   EXPECT_EQ(saved_after(in_cursor, {}), all);
+  unsealed.spans.clear();  // As 0.3.0 saves it.
+  const StreamCount older = StreamCount::in(unsealed.cursor_at({}));
+  ASSERT_GT(older.first_failed, saved.errors);
+  EXPECT_EQ(saved_after(older, {}), saved_after(unsealed, entries));
 }
 
 TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {

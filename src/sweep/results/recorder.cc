@@ -17,6 +17,25 @@ void warn_of_missing(uint64_t shots, const RunIdentity& run, const std::string& 
       shots, run.number, strong_id);
 }
 
+/// Those after what `stream` has counted, and before the failed shots of `count`.
+OwedShots unlisted_errors(const OpenStream& stream, const StreamCount& count) {
+  OwedShots owed{stream.strong_id, stream.place, count.first_failed - stream.counted.errors};
+  uint64_t lacking = count.shots - stream.counted.shots;
+  for (auto span = count.spans.end(); span != count.spans.begin(); lacking -= span->shots) {
+    if ((--span)->shots < lacking) continue;
+    owed.spans.assign(span, count.spans.end());
+    owed.spans[0].skipped = span->shots - lacking;
+    return owed;
+  }
+  // A cursor of 0.3.0 has no spans. But any seal lowers the mean length of the shots before a failed one.
+  if (const Position first = count.failed_shots.empty() ? Position() : count.failed_shots[0];
+      first.shot != 0) {
+    owed.spans = {{.shots = first.shot, .skipped = stream.counted.shots}};
+    owed.if_length = first.round / first.shot;
+  }
+  return owed;
+}
+
 }  // namespace
 
 Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<PreparedEntry>& entries)
@@ -59,8 +78,7 @@ void Recorder::trim_failed_shots() {
 void Recorder::count(OpenStream& stream, const StreamCount& count) {
   if (count.shots <= stream.counted.shots) return;
   if (count.first_failed > stream.counted.errors) {  // A cursor holds only the latest.
-    find_again(stream.run, {stream.strong_id, stream.place, count.first_failed - stream.counted.errors,
-                            new_shots(stream, count)});
+    find_again(stream.run, unlisted_errors(stream, count));
   }
   OwedShots listed{stream.strong_id, stream.place};
   const uint64_t end = std::min(count.errors, count.first_failed + count.failed_shots.size());
@@ -86,23 +104,6 @@ const PreparedEntry* Recorder::entry_of(const PointOfRun& key) const {
   return entry != entries_.end() && is_drawn_alike ? entry->second : nullptr;
 }
 
-std::vector<ShotSpan> Recorder::new_shots(const OpenStream& stream, const StreamCount& count) const {
-  const PreparedEntry* const entry = entry_of({stream.run, stream.strong_id});
-  std::vector<ShotSpan> known = count.spans;
-  // A cursor of 0.3.0 has none.
-  if (known.empty() && entry != nullptr && !count.failed_shots.empty() &&
-      count.failed_shots[0].round == count.failed_shots[0].shot * entry->shot_length) {
-    return {{.shots = count.failed_shots[0].shot, .skipped = stream.counted.shots}};
-  }
-  uint64_t lacking = count.shots - stream.counted.shots;
-  for (auto span = known.end(); span != known.begin(); lacking -= span->shots) {
-    if ((--span)->shots < lacking) continue;
-    span->skipped = span->shots - lacking;
-    return {span, known.end()};
-  }
-  return {};
-}
-
 void Recorder::find_again(const std::string& tag, const OwedShots& owed) {
   const PointOfRun key{tag, owed.strong_id};
   const OpenRun& run = tallies_.open_runs.at(tag);
@@ -119,6 +120,8 @@ void Recorder::find_again(const std::string& tag, const OwedShots& owed) {
         "point saves them",
         run.identity.number, owed.strong_id);
   }
+  if (owed.if_length != 0 && owed.if_length != entry->shot_length)
+    return warn_of_missing(owed.errors, run.identity, owed.strong_id);
   const ShotSource source{.device = entry->device,
                           .rule = entry->entry.rule,
                           .shot_length = entry->shot_length,

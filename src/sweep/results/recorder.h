@@ -50,8 +50,6 @@ class Recorder {
   uint64_t room(const PointOfRun& key);
   /// Null if this workload or version can't draw that run's shots of the point.
   const PreparedEntry* entry_of(const PointOfRun& key) const;
-  /// The shots that `count` has and `stream` lacks, or none if nothing says where they lie.
-  std::vector<ShotSpan> new_shots(const OpenStream& stream, const StreamCount& count) const;
   /// Adds those that are wanted to `unsaved_` or `put_off_`, and warns of any that it can't find.
   void find_again(const std::string& tag, const OwedShots& owed);
   /// Makes the runs owe `put_off_`, and all of `unsaved_` that wasn't appended.

@@ -40,7 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShotSpan, round, shot, shots, skipped)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwedShots, strong_id, place, errors, spans)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwedShots, strong_id, place, errors, spans, if_length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots, owed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
 

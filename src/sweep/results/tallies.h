@@ -41,6 +41,7 @@ struct OwedShots {
   uint32_t place = 0;
   uint64_t errors = 0;
   std::vector<ShotSpan> spans;  ///< They are the first errors of these. Empty if nothing says where they lie.
+  Round if_length = 0;          ///< Unless it is 0, the spans hold only if shots have this length.
 };
 
 /// A run that may still have streams, or owes failed shots.
