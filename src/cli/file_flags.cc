@@ -31,7 +31,7 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   app.add_option("--core", options_.windows.core,
                  "The rounds that each window corrects, or 0 for whole shots (default: from the model)");
   app.add_option("--buffer", options_.windows.buffer,
-                 "The rounds read on either side of a core (default: enough to add no errors)");
+                 "The rounds read on either side of a core (default: adds at most about 2% to the errors)");
   app.add_option("--edges_out", options_.edges_out,
                  "Write each shot's correction as a line of u:v detector pairs");
   app.add_option("--gaps_out", options_.gaps_out,

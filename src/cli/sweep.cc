@@ -16,15 +16,16 @@ namespace {
 constexpr const char* kExamples = R"(Examples:
   seamgrid sweep examples/threshold.toml --out results
       Counts shots on all cores of this machine. Run it again to add more.
-  seamgrid sweep night.toml --check
+  seamgrid sweep workload.toml --check
       Finds mistakes in the file and builds its models, without running it.
-  seamgrid sweep night.toml --out results --cluster cluster.toml --detach
+  seamgrid sweep workload.toml --out results --cluster cluster.toml --detach
       Runs on your cluster, in the background.
-  seamgrid sweep night.toml --out trial --seconds 30 --scale 0.25
+  seamgrid sweep workload.toml --out trial --seconds 30 --scale 0.25
       Tries a quarter of the load for half a minute.
 
 Ctrl-C stops the clock, waits for the corrections and writes the results.
-The exit status is 1 if any correction was wrong or missing. See docs/sweeps.md.)";
+The exit status is 1 if any correction was wrong or missing, a stream could not go on,
+or the results couldn't be saved. See docs/sweeps.md.)";
 
 std::atomic<int> stop_requests{0};
 

@@ -17,7 +17,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--nodes", options->cluster.nodes, "How many nodes a new cluster has (default 3)")
       ->check(CLI::Range(1, 256));
   app.add_option("--units", options->cluster.units, "Unit processes of each node (default: cores / nodes)")
-      ->check(CLI::Range(1, 1024));
+      ->check(CLI::Range(1, 512));
   app.add_option("--replicas", options->cluster.replicas,
                  "Copies of each stream (default: one on every node)")
       ->check(CLI::IsMember({3, 5}));

@@ -112,7 +112,7 @@ Command::Action configure(CLI::App& app) {
   };
   CLI::App* const adding = verb("add", "Issue a user's certificate", add);
   CLI::App* const limiting = verb("limit", "Set a user's limits; 0 restores the default", limit);
-  CLI::App* const revoking = verb("revoke", "Shut a user out, at once", revoke);
+  CLI::App* const revoking = verb("revoke", "Shut a user out, on every node that can be reached", revoke);
   for (CLI::App* const named : {adding, limiting, revoking}) {
     named->add_option("name", options->name, "The user's name")->required();
   }
