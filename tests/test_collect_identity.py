@@ -176,6 +176,24 @@ def test_a_task_that_splitting_refuses_costs_no_other_its_estimate() -> None:
         seamgrid.estimate(tasks[1:], max_relative_error=0.1, seed=1)
 
 
+def test_a_job_that_is_opened_again_gives_the_same_results(cluster_file: Path) -> None:
+    tasks = [sinter.Task(circuit=vote(0.02 * n), json_metadata=["n", n, "\x7f\né"]) for n in range(1, 7)]
+    tasks[1:1] = [
+        sinter.Task(circuit=vote(0.1), collection_options=sinter.CollectionOptions(max_shots=0)),
+        sinter.Task(circuit=vote(0.1), decoder="accurate", postselection_mask=np.array([1], np.uint8)),
+    ]
+    cluster = seamgrid.Cluster(cluster_file)
+    job = cluster.submit(tasks, decoders=["plain", "correlated"], max_shots=1000).wait()
+    assert cluster.job(job.id).stats() == job.stats()
+    job.delete()
+
+
+def test_a_rule_that_is_compared_with_itself_has_its_shots_once(tmp_path: Path) -> None:
+    vote(0.1).to_file(tmp_path / "c.stim")
+    sweep = Sweep(tmp_path, {"circuit": "c.stim", "rule": "plain", "compare_with": "plain", "max_shots": 100})
+    assert [row.shots for row in seamgrid.collect(sweep.workload)] == [100]
+
+
 def test_a_job_of_tasks_can_be_explained(tmp_path: Path, cluster_file: Path) -> None:
     job = seamgrid.Cluster(cluster_file).submit([sinter.Task(circuit=vote(0.2))], max_shots=1000).wait()
     job.fetch(tmp_path)

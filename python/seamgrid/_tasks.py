@@ -6,6 +6,7 @@ import os
 import re
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import count
@@ -72,6 +73,31 @@ class Workload:
         raise Error(message)
 
 
+_NOTE = "# Tasks: "
+
+
+def note_tasks(workload: Workload, decoders: list[str]) -> None:
+    """Adds a comment with all that their results need, for whoever opens their job again."""
+    entries = [[each.origin, each.experiment.metadata, each.decoder, each.keys] for each in workload.entries]
+    with workload.file.open("a") as file:
+        print(_NOTE + json.dumps({"entries": entries, "decoders": decoders}, default=_plain), file=file)
+
+
+def noted_tasks(workload: str) -> tuple[list[Entry], list[str]]:
+    """The entries, without their files, and the decoders. Empty if the text has no such comment."""
+    _, has_note, text = workload.rpartition(f"\n{_NOTE}")
+    note = json.loads(text) if has_note else {"entries": [], "decoders": []}
+    entries = []
+    for origin, metadata, decoder, keys in note["entries"]:
+        detectors, observables = (
+            tuple(keys[f"postselected_{each}"] or ()) for each in ("detectors", "observables")
+        )
+        entries.append(
+            Entry(origin, _Experiment("", b"", None, detectors, observables, metadata), decoder, keys)
+        )
+    return entries, note["decoders"]
+
+
 def rule_of(decoder: str) -> str | None:
     """Of a name such as "plain" or "seamgrid-plain-2". A later version is that of a model's own method."""
     named = re.fullmatch(rf"(?:seamgrid-)?({'|'.join(RULES)})(?:-([0-9]))?", decoder.lower())
@@ -101,12 +127,18 @@ def _labels(metadata: object) -> dict[str, Any]:
     for key, value in metadata.items() if isinstance(metadata, dict) else ():
         try:
             _toml(value)
-            _core.check_metadata(json.dumps(labels | {key: value}))
+            _core.check_metadata(json.dumps({key: value}))
         except (ValueError, Error):
             continue
         if key != "rounds" or (type(value) is int and value > 0):
             labels[key] = value
-    return labels
+    while True:
+        with suppress(Error):
+            _core.check_metadata(json.dumps(labels))
+            return labels
+        # They are too long together, so the longest go.
+        kept = sorted(labels, key=lambda key: len(json.dumps([key, labels[key]])))[: len(labels) * 7 // 8]
+        labels = {key: labels[key] for key in sorted(kept)}
 
 
 def _set_bits(mask: NDArray[np.uint8] | None) -> list[int]:

@@ -16,16 +16,27 @@ from typing import Any, TypeVar
 import sinter
 
 from seamgrid._core import RULE_VERSION, Error
+from seamgrid._kept_tasks import WORKLOAD
 from seamgrid._points import Interval
 from seamgrid._program import run_program
 from seamgrid._rival_rows import rivals_of, row_of_rival
 from seamgrid._sources import read_source
-from seamgrid._tasks import Entry, Work, Workload, listed, names_in, rule_of, write_workload
+from seamgrid._tasks import (
+    Entry,
+    Work,
+    Workload,
+    listed,
+    names_in,
+    note_tasks,
+    noted_tasks,
+    rule_of,
+    write_workload,
+)
 from seamgrid._versus import other_decoders, try_others, with_others
 
 __all__ = ["Estimate", "Job", "collect", "estimate"]
 
-Result = TypeVar("Result")
+Result = TypeVar("Result", sinter.TaskStats, "Estimate")
 
 
 @dataclass(frozen=True)
@@ -100,7 +111,7 @@ def _stats(rows: list[sinter.TaskStats], entries: list[Entry], names: list[str])
     stats: list[sinter.TaskStats] = []
     for place, row in enumerate(rows):
         if not entries:
-            stats += [row, *(row_of_rival(row, name) for name in rivals_of(row))]
+            stats += [row, *(row_of_rival(row, name) for name in rivals_of(row) if name != row.decoder)]
         elif not entries[place].is_estimated:
             stats += _with_rivals(row, entries[place], names)
     return stats
@@ -319,6 +330,8 @@ class Job:
         with _written(tasks, decoders=names, seconds=flags["seconds"], **keys) as (workload, _):
             if workload.entries and not any(entry.is_run for entry in workload.entries):
                 raise Error("no task asks for a shot, so there is no job to submit")
+            if workload.entries:
+                note_tasks(workload, names)
             printed = workload.run("submit", cluster=cluster_file, **flags)
             job = Job(cluster_file, printed.split()[-1], workload.entries, names)
             job._files, job._folder = _files_of(workload), workload.file.parent.name
@@ -327,10 +340,26 @@ class Job:
     def _run(self, verb: str, **options: Any) -> str:
         return run_program("job", verb, self.id, cluster=self._cluster_file, **options)
 
-    def _read(self, read: Callable[[list[Entry], Path, int], Result]) -> Result:
+    def _read(self, read: Callable[[list[Entry], list[str], Path], list[Result]]) -> list[Result]:
         with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
-            self._run("fetch", out=folder, plots=False)
-            return read(self._entries, Path(folder), 1)
+            self._run("fetch", out=(out := Path(folder)), plots=False)
+            first, *later = json.loads((out / "run.json").read_bytes())["runs"]
+            if self._entries or Path(first["source"]).name != WORKLOAD:
+                return read(self._entries, self._decoders, out)
+            workload = (out / first["workload"]).read_text("utf-8")
+            entries, decoders = noted_tasks(workload)
+            if not entries:  # 0.3.0 left no note, but wrote its tasks in order.
+                return sorted(
+                    read([], [], out),
+                    key=lambda each: workload.find(
+                        json.dumps(each.json_metadata.get("file"), ensure_ascii=False)
+                    ),
+                )
+            results = read(entries, decoders, out)
+            ids = {each.strong_id for each in results}
+            return results + [
+                each for each in (read([], [], out) if later else ()) if each.strong_id not in ids
+            ]
 
     def state(self) -> str:
         """One of "queued", "running", "done", "cancelled" and "failed"."""
@@ -343,11 +372,11 @@ class Job:
 
     def stats(self) -> list[sinter.TaskStats]:
         """The counts so far."""
-        return _stats(self._read(_rows), self._entries, self._decoders)
+        return self._read(lambda entries, decoders, out: _stats(_rows(entries, out, 1), entries, decoders))
 
     def estimates(self) -> list[Estimate]:
         """What splitting has given so far."""
-        return self._read(_estimates)
+        return self._read(lambda entries, _, out: _estimates(entries, out, 1))
 
     def fetch(self, out: str | os.PathLike[str]) -> None:
         """Writes what a sweep writes."""

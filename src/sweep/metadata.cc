@@ -43,7 +43,7 @@ void check_metadata(const nlohmann::json& metadata, bool of_built_in_circuit) {
                                    "estimator", "versus", "decoder_dem", "postselected",      "decoding_id"};
   const std::set<std::string> circuits{"d",     "modules", "rounds", "p_bulk", "p_seam",
                                        "basis", "noise",   "seam",   "p_wait"};
-  constexpr size_t kMostBytes = 125 << 10;  // sinter reads 128 KiB, and the results add keys of their own.
+  constexpr size_t kMostBytes = 127 << 10;  // sinter reads 128 KiB, and the results add keys of their own.
   if (const size_t bytes = metadata.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).size();
       bytes > kMostBytes)
     throw Error("it has {} bytes, and a row of stats.csv has room for {}", bytes, kMostBytes);
