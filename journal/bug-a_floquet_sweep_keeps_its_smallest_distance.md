@@ -5,7 +5,8 @@
 **Cause.** A row is named by the version that last changed its counts, and that goes by the model. `analyze` took two names for two decoders.
 
 **Fix.** A point joins a newer version's curve if that version is known to give its counts too. `run.json` shows which releases ran it. In a bare file, a shared label shows that one program counted both rows.
-Users choose the same seeds under several releases, so for version 6 only a label with a seed of over 32 bits will do.
+Users choose the same seeds under several releases, so only a label with a seed of over 32 bits will do, and a directory's runs vouch only for its own shots.
+The first fix trusted any label for version 4, since labels came with it. But later releases label older rows too, and a tester got a Λ of 3.43 for 2.72 (`test_a_shared_seed_shows_no_shared_release`).
 
 | Other option | Why not |
 |---|---|
@@ -14,4 +15,4 @@ Users choose the same seeds under several releases, so for version 6 only a labe
 
 **Test.** `test_one_releases_family_has_one_curve_whatever_its_names`.
 
-**Cost.** None. The rows keep their two names, so sinter's plots still show both.
+**Cost.** The rows keep their two names, so sinter's plots still show both. So does `analyze` for the bare rows of a run with a `seed`.

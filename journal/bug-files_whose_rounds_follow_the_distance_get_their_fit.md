@@ -4,12 +4,15 @@
 
 **Cause.** Lengths were the models' layers, which serve the decoder. A slack of two was meant to make up for that, and did neither job.
 
-**Fix.** A run records two measures of the file itself: how often its median result's product of Paulis is measured, and the steps of its detectors' time. They must all be constant, or one must follow the distance, with no slack.
+**Fix.** A run records two measures of the file itself: how often its median result's product of Paulis is measured, and the steps of its detectors' time. They must all be constant, or one must follow the distance, and circuits get no slack.
 They are in `run.json`, since a new key in the metadata would change every file's id. Running an old directory's workload again adds them.
+
+A tester found two usual families that the first fix refused: d noisy rounds with a perfect one, and single rounds whose rows of detectors passed for time. So a measurement counts only after new noise, and one layer of noise is one step.
 
 **What remains.** Bare rows, directories of earlier releases and error models without coordinates have only layers. Those may be equal for 5 and 6 rounds (`tests/bugs/open/bare_rows_of_other_lengths_share_no_curve.py`).
 The two rows then differ in nothing but a hash and their counts. Only refusing every such fit would end that.
+They, and error models, keep the slack. The first fix took it from them too, which cost stored directories the fits of those usual families.
 
 **Test.** `test_circuits_are_joined_by_their_own_rounds_and_not_their_models_layers`.
 
-**Cost.** A circuit is parsed once more when its model is built. Without the slack, more bare rows are refused a fit.
+**Cost.** A circuit is parsed once more when its model is built.

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -20,7 +21,7 @@ from floquet import floquet
 from harness import seamgrid
 from seamgrid import _core
 from seamgrid._merge import read_points
-from seamgrid._points import Point
+from seamgrid._points import Point, is_numeric
 from seamgrid.analysis import Analysis
 from seamgrid.plots import draw_panel
 from sweeping import Sweep
@@ -149,12 +150,12 @@ def test_distance_two_is_in_no_projection() -> None:
     [
         ((3, 10, 21), False),
         ((3, 6, 7), False),
-        ((1, 3, 5), False),
+        ((1, 3, 5), True),
         ((11, 11, 22), False),
         ((22, 11, 4), False),
-        ((4, 6, 8), False),
+        ((4, 6, 8), True),
         ((3, 5, 7), True),
-        ((10, 16, 22), False),
+        ((10, 16, 22), True),
         ((9, 15, 21), True),
         ((5, 8, 11), True),
         ((9, 9, 9), True),
@@ -177,6 +178,18 @@ def test_files_without_stated_rounds_are_joined_by_their_lengths(
     assert any(line.get_linestyle() == "-" for line in axes.lines) == is_joined
 
 
+def one_layer_of_noise(d: int) -> stim.Circuit:
+    qubits = " ".join(map(str, range(d)))
+    checks = "".join(f"DETECTOR({i}, 0) rec[{i - d}] rec[{i + 1 - d}]\n" for i in range(d - 1))
+    return stim.Circuit(f"X_ERROR(0.2) {qubits}\nM {qubits}\n{checks}OBSERVABLE_INCLUDE(0) rec[-1]")
+
+
+def with_a_perfect_round(d: int) -> stim.Circuit:
+    circuit = without_coordinates(d, d + 1).flattened()
+    end = [i for i, step in enumerate(circuit) if step.name == "MR"][d - 1] + 1
+    return circuit[:end] + circuit[end:].without_noise()
+
+
 def without_coordinates(d: int, rounds: int) -> stim.Circuit:
     circuit = stim.Circuit.generated(
         "repetition_code:memory", distance=d, rounds=rounds, before_round_data_depolarization=0.15
@@ -190,6 +203,8 @@ def without_coordinates(d: int, rounds: int) -> stim.Circuit:
         (lambda d: floquet(d, d // 3, 0.005, 1), True),
         (lambda d: floquet(d, d // 3 + 1, 0.005, 1), False),
         (lambda d: without_coordinates(d, 4), True),
+        (one_layer_of_noise, True),
+        (with_a_perfect_round, True),
         (lambda d: without_coordinates(d, d), True),
         (lambda d: without_coordinates(d, d + 1), False),
         (lambda d: without_coordinates(d, 4 + d % 2), False),
@@ -227,6 +242,12 @@ def test_sizes_may_follow_the_distance_and_lengths_only_in_proportion(
     ]
     summary = Analysis(points).summary()
     assert (len(summary["thresholds"]), len(summary["suppression"])) == ((1, 4) if is_joined else (0, 0))
+
+
+def test_each_key_is_looked_at_only_a_few_times(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("seamgrid._curves.is_numeric", looks := Mock(wraps=is_numeric))
+    Analysis([Point("x", {"d": 3} | {f"T{i}": 1 for i in range(200)}, 100, 10)])
+    assert looks.call_count < 30 * 200
 
 
 def test_spaces_after_commas_change_no_name(tmp_path: Path) -> None:

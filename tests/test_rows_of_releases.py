@@ -189,3 +189,15 @@ def test_sinter_gets_other_counts_only_under_another_name() -> None:
     assert decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=alike)
     with pytest.raises(Error, match="end its name in -6"):
         decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=changed)
+
+
+def test_a_shared_seed_shows_no_shared_release(tmp_path: Path) -> None:
+    old, new = (of_sizes(tmp_path / str(d), {d: floquet(d, 2, 0.005, 3)}) for d in (6, 9))
+    for sweep in (old, new):
+        sweep.workload.write_text(sweep.workload.read_text().replace(str(2**40), "1"))
+    run_by("843e18f", old)
+    sweep_of(old.out.parent, repetition(3, 3)).run(None, "--plots=false")  # It labels the old rows.
+    new.run(None, "--plots=false")
+    with (new.out / "stats.csv").open("a") as stats:
+        stats.write((old.out / "stats.csv").read_text().partition("\n")[2])
+    assert fitted(new.out) == fitted(write(tmp_path / "bare.csv", new.stats())) == []

@@ -61,7 +61,7 @@ def _follows(points: Sequence[Point], key: str, leader: str) -> bool:
         return False
     if _go_together(points, key, leader):
         return True
-    if leader != "d" or _is_chosen(points, key):
+    if leader != "d" or len(values_of(points, key)) == 1 or _is_chosen(points, key):
         return False
     chosen = [
         each
@@ -181,7 +181,12 @@ def _mixed_lengths(points: Sequence[Point]) -> str:
         return ""
     by_unit = {unit: sorted(set(zip(distances, lengths, strict=True))) for unit, lengths in known.items()}
     has_one_each = all(len(lengths) == len(set(distances)) for lengths in by_unit.values())
-    if has_one_each and any(map(_follow_the_distance, by_unit.values())):
+    # Without its circuit, nothing shows whether a shot's ends add or take up to two.
+    if has_one_each and any(
+        _follow_the_distance([(d, length - ends) for d, length in lengths])
+        for lengths in by_unit.values()
+        for ends in ([0] if all(repeats) else range(-2, 3))
+    ):
         return ""
     unit = next(unit for unit, lengths in known.items() if len(set(lengths)) > 1)
     return f"{unit} are " + ", ".join(f"{length} at d = {d}" for d, length in by_unit[unit][:6])

@@ -1,7 +1,7 @@
 """What a source's runs and labels show of each point, beyond its metadata."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -40,9 +40,14 @@ def _of_run(record: Mapping[str, Any]) -> History:
 
 
 def histories(
-    records: Iterable[Mapping[str, Any]], rows: Iterable[tuple[str, int, set[str]]]
+    records: Iterable[Mapping[str, Any]],
+    rows: Iterable[tuple[str, int, set[str]]],
+    own: Mapping[str, Container[str]],
 ) -> dict[str, History]:
-    """By `strong_id`. `records` are run.json's. A row is its id, its version and its labels' runs."""
+    """By `strong_id`. `records` are run.json's, and `own` has the runs of those that counted each point.
+
+    A row is its id, its version and its labels' runs.
+    """
     found: dict[str, History] = defaultdict(History)
     of_run = {}
     for record in records:
@@ -61,7 +66,7 @@ def histories(
         # One release counted all of a run's points. But users choose the same seeds again.
         seed = label.partition(".")[0]
         is_one_run = seed.isdecimal() and int(seed[:20]) >= _LEAST_FRESH_SEED
-        holds_to = min(max(points)[0], _RULES_OF_RELEASE[NAMING_RELEASE if is_one_run else MATCHING_RELEASE])
+        unknown = History(frozenset({MATCHING_RELEASE}), max(points)[0] if is_one_run else 0)
         for _, strong_id in points:
-            found[strong_id] |= of_run.get(label, History(frozenset({MATCHING_RELEASE}), holds_to))
+            found[strong_id] |= of_run.get(label, unknown) if label in own.get(strong_id, ()) else unknown
     return found

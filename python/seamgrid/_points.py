@@ -247,7 +247,7 @@ class Point:
             return None
         return Interval(rates[0].value, min(rate.low for rate in rates), max(rate.high for rate in rates))
 
-    @property
+    @cached_property
     def settings(self) -> dict[str, Any]:
         return {key: value for key, value in self.metadata.items() if key not in _ORIGIN_KEYS}
 

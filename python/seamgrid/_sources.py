@@ -68,6 +68,7 @@ def read_source(path: Path) -> Source:
         for row in _read_rows(stats, is_sweeps=bool(tallies)):
             rows[row.strong_id].append(row)
         records = beside("run.json").get("runs", [])
+        labels = {f"{run['seed']}.{run['run']}" for run in records}
         return Source(
             path,
             dict(rows),
@@ -89,6 +90,8 @@ def read_source(path: Path) -> Source:
                     for key, alike in rows.items()
                     for row in alike
                 ),
+                # Older tallies don't say whose shots are whose.
+                tallies.get("own", dict.fromkeys(tallies.get("points", ()), labels)),
             ),
         )
     except FileNotFoundError:

@@ -38,7 +38,9 @@ struct SourceFacts {
   /// Of a circuit: the coordinates that rise as its measurements go on.
   std::optional<std::vector<uint32_t>> rising_axes;
   uint64_t measurement_repeats = 0;  ///< Of a circuit, or 0.
-  SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes, measurement_repeats)
+  bool has_one_layer_of_noise = false;
+  SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes, measurement_repeats,
+            has_one_layer_of_noise)
 };
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.

@@ -74,6 +74,7 @@ std::vector<Axis> times_of(const Device& device) {
 }  // namespace
 
 std::optional<Round> steps_in_time(const Device& device) {
+  if (device.facts.has_one_layer_of_noise) return 1;
   const std::vector<Axis> times = times_of(device);
   return times.size() == 1 ? std::optional(times[0].values - 1) : std::nullopt;
 }

@@ -13,40 +13,63 @@ namespace {
 using Sort = circuit::Gate::Sort;
 using Product = std::vector<std::pair<uint32_t, circuit::Pauli>>;
 
-void count_products(const std::vector<circuit::Instruction>& instructions, uint64_t passes,
-                    std::map<Product, uint64_t>& counts) {
-  for (const circuit::Instruction& each : instructions) {
-    count_products(each.body, saturating_product(passes, each.passes), counts);
-    if (each.gate->sort != Sort::kMeasure && each.gate->sort != Sort::kMeasureAndReset) continue;
-    for_each_group_backwards(each, [&](std::span<const circuit::Target> targets) {
-      Product product;
-      for (const circuit::Target& target : targets)
-        product.emplace_back(target.index, target.pauli | each.gate->basis);
-      std::ranges::sort(product);
-      uint64_t& count = counts[product];
-      count = saturating_sum(count, passes);
-    });
-  }
+bool measures(const circuit::Instruction& each) {
+  return each.gate->sort == Sort::kMeasure || each.gate->sort == Sort::kMeasureAndReset;
 }
+
+bool is_noisy(const circuit::Instruction& each) {
+  const Sort sort = each.gate->sort;
+  if (measures(each) || sort == Sort::kNoise || sort == Sort::kHeraldedNoise || sort == Sort::kProductNoise)
+    return std::ranges::any_of(each.arguments, [](double chance) { return chance > 0; });
+  return std::ranges::any_of(each.body, is_noisy);
+}
+
+struct Walk {
+  void follow(const std::vector<circuit::Instruction>& instructions, uint64_t passes) {
+    for (const circuit::Instruction& each : instructions) {
+      const bool has_noise = is_noisy(each);
+      noises += has_noise;
+      has_later_noise |= has_noise && (is_past_first_noise || each.passes > 1);
+      is_past_first_noise |= noises != 0 && (measures(each) || each.gate->sort == Sort::kUnitary);
+      follow(each.body, has_noise ? saturating_product(passes, each.passes) : passes);
+      if (measures(each))
+        for_each_group_backwards(each, [&](auto targets) { count(targets, each.gate->basis, passes); });
+    }
+  }
+
+  void count(std::span<const circuit::Target> targets, circuit::Pauli basis, uint64_t passes) {
+    Product product;
+    for (const circuit::Target& target : targets) product.emplace_back(target.index, target.pauli | basis);
+    std::ranges::sort(product);
+    if (std::exchange(noises_before[product], noises) != noises)
+      counts[product] = saturating_sum(counts[product], passes);
+  }
+
+  uint64_t noises = 0;
+  bool is_past_first_noise = false;
+  bool has_later_noise = false;
+  std::map<Product, uint64_t> noises_before;  ///< Its last measurement.
+  std::map<Product, uint64_t> counts;
+};
 
 }  // namespace
 
-uint64_t measurement_repeats(std::string_view circuit) try {
-  std::map<Product, uint64_t> counts;
-  count_products(circuit::parse_circuit(circuit, "the circuit").instructions, 1, counts);
+CircuitLength length_of_circuit(std::string_view circuit) try {
+  Walk walk;
+  walk.follow(circuit::parse_circuit(circuit, "the circuit").instructions, 1);
   std::map<uint64_t, double> results_by_repeats;
   double half = 0;
-  for (const auto& [product, count] : counts) {
+  for (const auto& [product, count] : walk.counts) {
     results_by_repeats[count] += static_cast<double>(count);
     half += static_cast<double>(count) / 2;
   }
   for (const auto& [repeats, results] : results_by_repeats) {
     half -= results;
-    if (half < 0) return repeats;
+    if (half < 0) return {repeats, !walk.has_later_noise};
   }
-  return 0;
+  return {};
 } catch (const Error&) {
-  return 0;
+  return {};
 }
 
 }  // namespace seamgrid

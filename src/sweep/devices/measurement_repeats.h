@@ -5,8 +5,14 @@
 
 namespace seamgrid {
 
-/// How often a Stim circuit measures the same product of Paulis, for its median result. In a memory that is
-/// its rounds, and in a Floquet code its periods. 0 if only Stim can read the text.
-uint64_t measurement_repeats(std::string_view circuit);
+struct CircuitLength {
+  /// How often it measures the same product of Paulis with new noise, for its median result. In a memory that
+  /// is its noisy rounds, and in a Floquet code its periods.
+  uint64_t repeats = 0;
+  bool has_one_layer_of_noise = false;  ///< Its detectors' coordinates are then all of space.
+};
+
+/// Empty if only Stim can read the text.
+CircuitLength length_of_circuit(std::string_view circuit);
 
 }  // namespace seamgrid

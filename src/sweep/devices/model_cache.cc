@@ -160,6 +160,13 @@ Device compile_device(std::string_view description, const std::string& name) {
   }
 }
 
+void add_circuits_facts(std::string_view circuit, SourceFacts& facts) {
+  const CircuitLength length = length_of_circuit(circuit);
+  facts.measurement_repeats = length.repeats;
+  facts.has_one_layer_of_noise = length.has_one_layer_of_noise;
+  facts.rising_axes = rising_axes(circuit);
+}
+
 /// The circuit's noise, with another error model for the decoder.
 Device mismatched_device(const StimFile& file, ByteView circuit) {
   const NoisyModel compiled =
@@ -173,9 +180,8 @@ Device mismatched_device(const StimFile& file, ByteView circuit) {
                                           model.observable_count());
     if (own != given) throw Error("it has {}, but {} has {}", own, file.decoder_dem.string(), given);
     Device device(model, compile_noise(noise, model));
-    device.facts = {.axes = compiled.axes,
-                    .rising_axes = rising_axes(text_of(circuit)),
-                    .measurement_repeats = measurement_repeats(text_of(circuit))};
+    device.facts = {.axes = compiled.axes};
+    add_circuits_facts(text_of(circuit), device.facts);
     return device;
   } catch (const Error& error) {
     throw Error("{}: {}", file.path.string(), error.what());
@@ -271,8 +277,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
       content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
   const auto build = [&] {
     Device device = compile_device(describe_device(arguments, name, content), name);
-    device.facts.rising_axes = rising_axes(text_of(content));
-    device.facts.measurement_repeats = measurement_repeats(text_of(content));
+    add_circuits_facts(text_of(content), device.facts);
     return device;
   };
   return once(key, [&] {
