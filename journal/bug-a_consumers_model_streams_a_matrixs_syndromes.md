@@ -10,3 +10,4 @@ Without the test for time, every circuit with perfect readout would have passed 
 **Test:** `test_a_consumers_model_takes_*`, and the script.
 
 **Cost:** If an error model without times ends in detectors that no error flips, its consumer's model takes only whole shots. The error model itself takes any piece.
+That stays open, since a graph with as many boundary nodes has the same edges: `tests/bugs/open/a_consumers_model_takes_rounds_of_a_circuit_without_coordinates.py`.
