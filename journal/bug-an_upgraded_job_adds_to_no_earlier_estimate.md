@@ -11,6 +11,8 @@ The two travel in separate fields, so a lead of 0.3.0 can add only to the old on
 
 **Rejected:** Failing the point, since jobs go on through an upgrade. Starting afresh under the old id, which drops runs that were shown, and gives two methods one id.
 
+**What failed:** The first version dropped an old point without runs, and then looked it up. So a job that an earlier client submitted to upgraded nodes never ended.
+
 **Test:** `tests/test_job_upgrades.py`, and `SplitDealer.KeepsTheRunsOfAnEarlierMethodApart`.
 
 **Cost:** The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.

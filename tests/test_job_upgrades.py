@@ -10,6 +10,7 @@ import pytest
 
 from harness import Cluster, release, wait_until
 from sweeping import Sweep
+from test_catalog_disks import MakeCluster
 
 SPLIT = {"distance": 3, "p_bulk": 0.001, "p_seam": 0.01, "rounds_per_shot": 3, "estimator": "splitting"}
 
@@ -62,3 +63,23 @@ def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluste
     assert second.keys() == first.keys()
     assert second[old] == first[old]
     assert (second[new]["split"]["method"], second[new]["superseded"]) == (2, False)
+
+
+def test_an_earlier_client_gets_todays_splitting_and_its_limit(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1, "--units", 1)
+
+    def end_of(entry: dict[str, object]) -> Any:
+        job = earlier("submit", Sweep(tmp_path, entry).workload, "--cluster", cluster.file).split()[-1]
+        cluster.run("job", "wait", job, check=False)
+        return json.loads(earlier("job", "show", job, "--json", "--cluster", cluster.file))
+
+    entry = {**SPLIT, "max_relative_error": 0.2}
+    (point,) = end_of(entry)["points"]
+    assert point["splitting"]["runs"] > 0
+    assert not point["superseded"]
+    assert (
+        "splitting takes shots of up to"
+        in end_of({**entry, "distance": 9, "rounds_per_shot": 20_000})["failure"]
+    )

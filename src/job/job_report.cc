@@ -304,8 +304,10 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   const std::optional<RangeProgress> unlogged =
       count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
   const SplitProgress split = add_estimates(run, counts.progress, led, results.tallies);
-  for (const PlannedRun::Point& point : run.points)
-    results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);
+  for (const PlannedRun::Point& point : run.points) {
+    if (!point.successor)
+      results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);
+  }
 
   RunOutcome outcome{.interrupted = interrupted,
                      .server_cpu_seconds = counts.progress.server_cpu_seconds,
