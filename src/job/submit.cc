@@ -96,7 +96,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
                        const FailureSaving& failures, const std::string& extended) {
   const Workload workload = read_workload(file, changes);
   check_name("workload's name", workload.name);
-  const ClusterStatus before = cluster.status();
+  ClusterStatus before = cluster.status();
+  // Only nodes with empty disks have answered, which know neither the version nor the members.
+  if (before.catalog.revision == 0) before.catalog = cluster.change(NoChange{});
   for (const StreamEntry& entry : workload.entries)
     check_cluster_knows_rule(before.catalog.version, static_cast<uint8_t>(entry.rule));
   const Caller caller = caller_at(before);
