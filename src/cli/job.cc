@@ -152,6 +152,7 @@ Command::Action configure(CLI::App& app) {
   CLI::App* const extending = add("extend", "Add another run, whose shots add to the job's", extend);
   add_workload_flags(*extending, options->workload, options->changes);
   add_failure_flags(*extending, options->failures);
+  extending->get_option("--save_failures")->description(kFailedShotsOfAJob);
   add("delete", "Discard a job that has ended, and its results", erase);
   return verbs.action();
 }

@@ -17,12 +17,13 @@ Command::Action configure(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   add_workload_flags(app, arguments->workload, arguments->changes);
   add_failure_flags(app, arguments->failures);
+  app.get_option("--save_failures")->description(kFailedShotsOfAJob);
   add_cluster_flag(app, arguments->cluster_file);
   app.footer(
       "Example:\n"
       "  seamgrid submit night.toml --cluster cluster.toml\n\n"
-      "It builds the models, hands the sweep to the cluster, and prints the job's id last. It saves "
-      "failed shots only for points without a clock, and 10,000 a run. See docs/jobs.md.");
+      "It builds the models, hands the sweep to the cluster, and prints the job's id last. See "
+      "docs/jobs.md.");
   return [arguments] {
     const std::string id = submit_job(Administration(arguments->cluster_file), arguments->workload,
                                       arguments->changes, arguments->failures);
