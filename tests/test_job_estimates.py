@@ -1,6 +1,7 @@
 """Work that costs far more than its estimate ends, or is refused, and holds up nobody else."""
 
 import os
+import resource
 import subprocess
 import time
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster, release, wait_until
+from harness import Cluster, is_running, release, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
@@ -180,3 +181,22 @@ def test_streams_without_a_clock_stop_near_their_max_errors(cluster: Cluster, tm
     }
     (point,) = Job(cluster, Sweep(tmp_path, entry)).finish()["points"]
     assert 2000 <= point["errors"] < 4000
+
+
+def test_a_generator_outlives_a_window_that_it_lacks_the_memory_to_compare(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    entry = {"distance": 15, "p_bulk": 1e-5, "p_seam": 1e-5, "rounds_per_shot": 10_000, "core": 0}
+    job = Job(cluster, Sweep(tmp_path, {**entry, "rate": 1000}, seconds=3600))
+    wait_until(lambda: job.show()["started"])
+    (generator,) = generators_of(cluster.node(0)["pid"])
+    used = int(Path(f"/proc/{generator}/statm").read_text().split()[5]) * resource.getpagesize()
+    owner = Path(f"/proc/{generator}").stat()
+    limit = ["prlimit", f"--pid={generator}", f"--data={used + (20 << 20)}"]
+    subprocess.run(limit, check=True, user=owner.st_uid, group=owner.st_gid)
+    log = cluster.directory / "node0/jobs/generator.log"
+    wait_until(lambda: "memory" in log.read_text() or not is_running(generator))
+    before = job.shots()
+    wait_until(lambda: job.shots() > before)
+    assert is_running(generator)

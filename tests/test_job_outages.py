@@ -3,12 +3,13 @@
 import os
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
-from harness import PROGRAM, Cluster, wait_until
-from jobs import Job
+from harness import PROGRAM, ROOT, Cluster, kill, wait_until
+from jobs import Job, counts
 from sweeping import SMALL, Sweep
-from test_catalog_disks import start
+from test_catalog_disks import MakeCluster, start
 from test_job_faults import Restart, restart, state
 
 __all__ = ["restart"]
@@ -76,3 +77,27 @@ def test_a_logged_point_gets_its_seconds_through_an_outage(cluster: Cluster, tmp
     wait_until(is_done)
     for count in enumerate(job.wait_for_shots()):
         assert first_seen.get(count, time.time()) - back > left - slack, count
+
+
+def test_a_night_keeps_its_counts_through_the_loss_of_two_and_then_of_all(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    night = tomllib.loads((ROOT / "bench/workloads/night.toml").read_text())["streams"]
+    streams = [stream for stream in night if stream["distance"] == 15][::6]
+    cluster = make_cluster(5, "--units", 1)
+
+    def submit(name: str) -> Job:
+        return Job(cluster, Sweep(tmp_path / name, *streams, seconds=15, seed=1), "--scale", 0.02)
+
+    expected = counts(submit("undisturbed").finish())
+    job = submit("disturbed")
+    wait_until(lambda: sum(job.shots()))
+    pids = [node["pid"] for node in cluster.status()["nodes"]]
+    for pid in pids[:2]:
+        kill(pid)
+    wait_until(lambda: 2 * sum(job.shots()) > sum(shots for shots, _ in expected.values()))
+    for pid in pids[2:]:
+        kill(pid)
+    start(cluster, 2, 3, 4)
+    wait_until(lambda: state(job) == "done", 300)
+    assert counts(job.fetch()) == expected
