@@ -78,13 +78,16 @@ def test_a_longer_models_rounds_give_its_shots_or_are_refused(cluster_file: Path
             client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=wrong)
 
 
-def test_a_circuit_without_coordinates_keeps_its_own_length_or_is_refused() -> None:
+@pytest.mark.parametrize("rounds", [6, 25])
+def test_a_circuit_without_coordinates_keeps_its_own_length_or_is_refused(rounds: int) -> None:
     small, large = (
         stim.Circuit(
-            re.sub(r"DETECTOR\(.*\)", "DETECTOR", str(modular_memory(distance=d, rounds=25, p_bulk=0.001)))
+            re.sub(
+                r"DETECTOR\(.*\)", "DETECTOR", str(modular_memory(distance=d, rounds=rounds, p_bulk=0.001))
+            )
         )
         for d in (3, 5)
     )
-    sg.Device(large, rounds_per_shot=25).end_shot(large.compile_sampler().sample(1)[0])
-    with pytest.raises(sg.Error, match=r"has 26 rounds.*only 25"):
-        sg.Device(small, rounds_per_shot=25)
+    sg.Device(large, rounds_per_shot=rounds).end_shot(large.compile_sampler().sample(1)[0])
+    with pytest.raises(sg.Error, match=rf"has {rounds + 1} rounds.*only {rounds}"):
+        sg.Device(small, rounds_per_shot=max(rounds, 7))  # The short one's model has no other length.

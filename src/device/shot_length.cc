@@ -12,11 +12,13 @@ namespace {
 std::string doubt_about_passes(const Model& model, uint64_t in_pass, bool is_circuit) {
   const auto [head, period, tail] = model.folding();
   const Round own = model.source_length();
-  if (in_pass == 0 || period == 0 || !model.allows_length(own + period)) return {};
-  const uint64_t in_period = model.first_detector(head + period, own) - model.first_detector(head, own);
-  const double passes = static_cast<double>(in_period) / period / static_cast<double>(in_pass);
-  if (passes > 1 || (passes < 1 && is_circuit))
-    return fmt::format("each of this model's {} rounds holds {:g} passes of the loop", own, passes);
+  if (in_pass == 0) return {};
+  if (period != 0 && model.allows_length(own + period)) {
+    const uint64_t in_period = model.first_detector(head + period, own) - model.first_detector(head, own);
+    const double passes = static_cast<double>(in_period) / period / static_cast<double>(in_pass);
+    if (passes > 1 || (passes < 1 && is_circuit))
+      return fmt::format("each of this model's {} rounds holds {:g} passes of the loop", own, passes);
+  }
   // Without coordinates, the few detectors at one end may get a round of their own.
   const bool has_times = std::ranges::count(model.kind(own - 1, own).layers, 1) != 0;
   const Round filled = (model.first_detector(own, own) + in_pass / 2) / in_pass;
