@@ -16,6 +16,4 @@ wins the race. A client now relays to no node that has lagged ever since a stall
 
 **Cost:** A link that is silent and then stays slow gets its relay 3 s later.
 
-**Left open:** `WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce` still fails, and is disabled. Since jobs wait longer for a holder, nothing is repeated while the link is slow,
-but its six streams are still taken over at last. The slow machine and its successors then both send some rounds, 6 to 7% of all.
-`ThatStallsForASecondGetsEachRoundOnce` passes on seeds 0, 1, 3 and 4, but seed 2 still relays 4%. That wasn't traced.
+[A slow link, and some seeds of the stall,](bug-a_slow_link_gets_each_round_once.md) took more.

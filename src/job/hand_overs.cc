@@ -41,13 +41,15 @@ void HandOvers::on_mail(NodeId from, const OfferAnswer& answer, Time now) {
   if (move == nullptr) return;
   const KnownStream& stream = streams_.all.at(answer.stream);
   if (!answer.is_prepared || !stream.spell) return void(outgoing_.erase(answer.stream));
-  *move = {from, now + Policy::kOfferLifetime, Stage::kAccepted};
+  *move = {from, now + Policy::kOfferLifetime, Stage::kAccepted,
+           stream.spell->waited > Policy::kLongestDrain};
   stream.share->release(stream.record.job_stream);
 }
 
 void HandOvers::on_stopped(StreamId stream) {
   const auto found = outgoing_.find(stream);
-  if (found == outgoing_.end() || found->second.stage != Stage::kAccepted) return;
+  if (found == outgoing_.end() || found->second.stage != Stage::kAccepted || found->second.has_backlog)
+    return;
   found->second.stage = Stage::kStopped;
   send_(found->second.peer, StreamStopped{stream});
 }
@@ -62,6 +64,7 @@ void HandOvers::on_mail(NodeId from, const StreamStopped& stopped, Time now) {
 }
 
 void HandOvers::on_baton(StreamId stream, Blob state) {
+  if (outgoing_.contains(stream)) outgoing_.at(stream).has_backlog = false;
   on_stopped(stream);
   if (const auto move = outgoing_.extract(stream)) send_(move.mapped().peer, Baton{stream, std::move(state)});
 }

@@ -104,6 +104,8 @@ class HandOvers {
     NodeId peer = 0;
     Time deadline;
     Stage stage = Stage::kOffered;
+    bool has_backlog =
+        false;  ///< Its producer sends rounds until the baton, so no successor may fence it before.
   };
   using Moves = std::map<StreamId, Move>;
 

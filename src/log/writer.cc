@@ -172,10 +172,10 @@ void Writer::recover(Time now) {
   established_ = false;
   followers_.clear();
   for (const NodeId node : placement().members()) {
-    // A replica isn't sent the tail that it has just shown.
+    // A replica isn't sent the tail that it has just shown. One that has yet to answer is asked first.
     const Mark shown = promises_.contains(node)
                            ? Mark{rank(promises_.at(node)).second, promises_.at(node).end_hash}
-                           : Mark{};
+                           : recovered;
     const bool is_ours = shown.index > commit_ && shown.index <= base_ && mark_at(shown.index) == shown;
     followers_.push_back({.node = node, .sent = is_ours ? shown.index : commit_});
   }

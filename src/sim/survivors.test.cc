@@ -53,6 +53,8 @@ class LateMachine : public testing::Test {
  protected:
   static constexpr double kMostWaste = 0.01;
 
+  explicit LateMachine(uint64_t seed = setting("SEAMGRID_FIRST_SEED", 0)) : seed_(seed) {}
+
   void SetUp() override {
     cluster_.found();
     job_.submit();
@@ -88,7 +90,8 @@ class LateMachine : public testing::Test {
   }
 
   RoundBytes bytes_;
-  Cluster cluster_{setting("SEAMGRID_FIRST_SEED", 0),
+  const uint64_t seed_;
+  Cluster cluster_{seed_,
                    {.nodes = 5,
                     .network = {.least_delay = 1500us, .most_delay = 4ms},
                     .units = {.count = 4, .per_defect = 1us, .per_round = 1us},
@@ -125,20 +128,26 @@ TEST_F(LateMachine, AmongOthersThatAreAllOverloadedGetsEachRoundOnce) {
   EXPECT_LT(waste_in(3s), kMostWaste);
 }
 
-/// A known issue: journal/bug-a_new_writer_repeats_no_tail.md.
-TEST_F(LateMachine, DISABLED_WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce) {
+TEST_F(LateMachine, WhoseLinkIsTooSlowForAWhileGetsEachRoundOnce) {
   faults_.push_back(slow_link(cluster_, 3, 1'200'000));
   waste_in(3s);
   faults_.clear();
   EXPECT_LT(waste_in(2s), kMostWaste);
 }
 
-TEST_F(LateMachine, ThatStallsForASecondGetsEachRoundOnce) {
+/// The parameter is the seed.
+struct SeededLateMachine : testing::WithParamInterface<uint64_t>, LateMachine {
+  SeededLateMachine() : LateMachine(GetParam()) {}
+};
+
+TEST_P(SeededLateMachine, ThatStallsForASecondGetsEachRoundOnce) {
   leave_three();
   limit_links(3'500'000);
   faults_.push_back(stutter(cluster_, 3, 1s, 4s));
   EXPECT_LT(waste_in(8s), kMostWaste);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededLateMachine, testing::Values(setting("SEAMGRID_FIRST_SEED", 0), 2, 7));
 
 TEST_F(LateMachine, ThatNoMajorityNeedsGetsEachRoundOnce) {
   limit_links(4'500'000);

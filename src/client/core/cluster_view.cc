@@ -10,6 +10,8 @@ void ClusterView::heard(NodeId id, Time now) {
   if (!connected(id)) {
     detector_.watch(id, now);
     nodes_[id].prompt = changed_ = true;
+  } else if (!detector_.is_lively(id, now)) {
+    all_drain_until_ = now + kLongestDrain;
   }
   detector_.heard(id, now);
 }
@@ -57,7 +59,7 @@ bool ClusterView::review(Time now) {
     // A relay would win any race against a backlog, and only add to the load that made it.
     if (!may_relay || !detector_.is_lively(id, now)) node.drains_until = now + kLongestDrain;
     if (!suspect) node.drains_until = now;
-    const bool lags = suspect && now >= node.drains_until;
+    const bool lags = suspect && now >= std::max(node.drains_until, all_drain_until_);
     node.has_trial_won = lags && (node.has_trial_won || (node.trial && now >= node.trial->wins_at));
     if (node.has_trial_won) node.relayed_until = now + kRelayFor;
     node.is_relayed = now < node.relayed_until;

@@ -151,7 +151,8 @@ class ClusterView {
   std::optional<NodeId> own_;
   size_t streams_ = 0;
   uint32_t last_subscription_ = 0;
-  Time hedges_paid_;  ///< When the hedges so far will be within the budget.
+  Time hedges_paid_;      ///< When the hedges so far will be within the budget.
+  Time all_drain_until_;  ///< What a stalled node or client held up goes to every replica.
   uint16_t trials_ = 0;
   bool any_slow_ = false;
   bool changed_ = false;
