@@ -31,4 +31,4 @@ Replicas [now ignore a position past their committed rounds](bug-a_lagging_repli
 
 **Cost:** A replica that missed a cursor keeps those rounds until it next hears from a peer.
 
-**Left open:** False commits, and cursors whose `first_needed` lies.
+[False cursors and commits](bug-a_false_commit_makes_no_node_unhealthy.md) have their own entry.

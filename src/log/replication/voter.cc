@@ -144,8 +144,15 @@ struct Voter {
   /// would hide. Its peers pass on what it leaves.
   bool must_copy_first(const Progress& progress) const {
     const Votes& votes = replica.votes;
+    const Checkpoint end = replica.checkpoint_at(replica.commit());
     return votes.placement.replicas.size() > 1 && progress > votes.cursor.cursor.progress &&
-           progress.position.round > replica.checkpoint_at(replica.commit()).position().round;
+           (end.closed ? progress.position.round > end.position().round : progress.position > end.position());
+  }
+
+  /// A majority had the cursor that was released, so one that goes back from there is stale or false.
+  bool undoes_release(const Progress& progress) const {
+    return !replica.has_outrun_cursor() &&
+           (progress < replica.votes.released || progress.first_needed < replica.start().position().round);
   }
 
   Vote operator()(const ClaimCursor& claim) const {
@@ -165,6 +172,7 @@ struct Voter {
     if (!replica.reaches(save.read)) return lacks_read(save.version.epoch);
     if (save.version > copy.version) {
       if (must_copy_first(save.cursor.progress)) return {.lacks_read_rounds = true};
+      if (undoes_release(save.cursor.progress)) return {};
       copy = {save.version.epoch, save.version, save.cursor};
       store.save_state(replica);
       store.note_change(replica);
