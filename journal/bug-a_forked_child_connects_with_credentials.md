@@ -12,6 +12,13 @@ it waits at most a second, since one that takes longer is waiting for the networ
 
 **Cost:** Two atomic operations for each read or write over TLS; not measured. A fork beside a lookup that hangs takes a second.
 
-**Left open:** A lookup that ends in the instant of such a fork can still leave its lock held. That was not reproduced with the client.
-A bare C program on glibc 2.36, with no guard, forked while a thread looked up `localhost` without pause, at 7 µs each. 8 of 20,000 children hung, so each lookup is exposed for about 3 ns.
-Under the guard a lookup must also last over a second. Waiting for every lookup would close that gap, but then each fork would hang, deaf to Ctrl-C, for as long as a name server is silent.
+## A lookup that outlasts that second
+
+It can still leave a lock held. With glibc 2.36 each lookup is exposed for about 3 ns: a bare C program forked while a thread looked up `localhost` without pause, at 7 µs each, and 8 of 20,000 children hung.
+A name service that keeps a lock while it waits would do it every time.
+
+**Fix:** A child of such a fork has `getent` look its names up. Waiting for every lookup would make each fork hang, deaf to Ctrl-C, for as long as a name server is silent.
+
+**Test:** `Lookup.AChildNeedsNoLockOfItsParentsSlowLookup`.
+
+**Cost:** Such a child starts a process for each lookup.

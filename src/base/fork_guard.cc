@@ -17,7 +17,9 @@ using namespace std::chrono_literals;
 // A guard counts itself and then reads `is_forking`, and a fork does the reverse. So one sees the other.
 std::array<std::atomic<int>, 2> counts;
 std::atomic<bool> is_forking = false;
-std::mutex forking;  // Held throughout a fork.
+std::mutex forking;     // Held throughout a fork.
+bool was_late = false;  // Guarded by that.
+bool overran = false;   // Set only while the process has one thread.
 thread_local int depth = 0;
 
 std::atomic<int>& count_of(ForkGuard::Kind kind) { return counts.at(static_cast<size_t>(kind)); }
@@ -30,6 +32,7 @@ void before_fork() {
          (count_of(ForkGuard::Kind::kMayBlock) != 0 && Clock::now() < deadline)) {
     std::this_thread::sleep_for(100us);
   }
+  was_late = Clock::now() >= deadline && count_of(ForkGuard::Kind::kMayBlock) != 0;
 }
 
 void after_fork() {
@@ -38,6 +41,7 @@ void after_fork() {
 }
 
 void in_child() {
+  overran |= was_late;
   for (std::atomic<int>& count : counts) count = 0;
   after_fork();
 }
@@ -54,6 +58,8 @@ ForkGuard::ForkGuard(Kind kind) : kind_(kind) {
   const std::lock_guard lock(forking);
   count_of(kind_)++;
 }
+
+bool ForkGuard::was_overrun() { return overran; }
 
 ForkGuard::~ForkGuard() {
   if (--depth == 0) count_of(kind_)--;

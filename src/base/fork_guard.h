@@ -19,6 +19,9 @@ class ForkGuard {
   ForkGuard& operator=(const ForkGuard&) = delete;
   ~ForkGuard();
 
+  /// Whether this process was forked off beside a call that may block, whose locks may so be held for ever.
+  static bool was_overrun();
+
  private:
   const Kind kind_;
 };

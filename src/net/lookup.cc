@@ -3,9 +3,13 @@
 #include <asio/post.hpp>
 #include <atomic>
 #include <optional>
+#include <sstream>
 #include <thread>
 
+#include "base/error.h"
 #include "base/fork_guard.h"
+#include "base/memory_file.h"
+#include "base/process.h"
 #include "net/waker.h"
 
 namespace seamgrid {
@@ -18,19 +22,40 @@ struct Result {
   Lookup::Endpoints found;
 };
 
+Result resolve_here(const Address& address) try {
+  const ForkGuard guard(ForkGuard::Kind::kMayBlock);
+  asio::io_context io;
+  Result result;
+  const std::string port = std::to_string(address.port);
+  for (const auto& entry : tcp::resolver(io).resolve(address.host, port, tcp::resolver::flags()))
+    result.found.push_back(entry.endpoint());
+  return result;
+} catch (const std::system_error& failure) {
+  return {failure.code()};
+}
+
+Result resolve_in_new_process(const Address& address) try {
+  const MemoryFile output("addresses", {});
+  const int file = output.descriptor();
+  reap_child(spawn({.program = "getent",
+                    .arguments = {"ahosts", "--", address.host},
+                    .descriptors = {file, file, file}}),
+             0);
+  std::istringstream words{std::string(text_of(read_file(fmt::format("/proc/self/fd/{}", file))))};
+  Result result;
+  for (std::string last, word; words >> word; last = word) {
+    if (word == "STREAM") result.found.emplace_back(asio::ip::make_address(last), address.port);
+  }
+  if (result.found.empty()) result.error = asio::error::host_not_found;
+  return result;
+} catch (const std::runtime_error&) {
+  return {asio::error::host_not_found_try_again};
+}
+
 /// What the thread shares with the waiter.
 struct Search {
   void run(const Address& address) {
-    try {
-      const ForkGuard guard(ForkGuard::Kind::kMayBlock);
-      asio::io_context io;
-      const std::string port = std::to_string(address.port);
-      for (const auto& entry : tcp::resolver(io).resolve(address.host, port, tcp::resolver::flags())) {
-        result.found.push_back(entry.endpoint());
-      }
-    } catch (const std::system_error& failure) {
-      result.error = failure.code();
-    }
+    result = ForkGuard::was_overrun() ? resolve_in_new_process(address) : resolve_here(address);
     finished = true;
     waker.wake();
   }
