@@ -198,6 +198,10 @@ TEST(Framing, ARaisedLengthIsNoticedAtTheNextFrameButANestedFrameIsNoDamage) {
     bytes[bit / 8] ^= 1U << bit % 8;
     for (int more = 0; more < bit % 3; ++more) bytes.insert(bytes.end(), ping.begin(), ping.end());
     EXPECT_THROW(count_frames({bytes, ping}), Error) << bit;
+    bytes[4] ^= 1;
+    std::vector<ByteView> reads(9, ping);
+    reads[0] = bytes;
+    EXPECT_THROW(count_frames(reads), Error) << bit;
   }
   const Bytes nested = framed(framed(ping));
   EXPECT_EQ(count_frames({ByteView(nested).first(8), ping, ByteView(nested).subspan(8 + ping.size())}), 1);

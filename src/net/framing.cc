@@ -104,16 +104,21 @@ bool FrameReader::has_next() const {
 /// it looks back for the true end of the one that should still be arriving.
 void FrameReader::check_length_of_unfinished() {
   constexpr size_t kLength = sizeof(uint32_t);
+  // If more is damaged, that end has no checksum. But no long frame comes in many pieces of under a packet.
+  constexpr size_t kShortRead = 500;
+  constexpr uint32_t kMostShortReads = 8;
+  static constexpr char kDamaged[] = "a frame's length was damaged on its way";
   const ByteView bytes(buffer_.data() + begin_ + kLength, buffer_.data() + end_);
-  if (has_doubted_length_ || last_read_ < kLength || last_read_ >= bytes.size()) return;
+  if (last_read_ < kLength || last_read_ >= bytes.size()) return;
   size_t end = bytes.size() - last_read_;
   const size_t size = load<uint32_t>(&bytes[end]);
   if (size > last_read_ - kLength || !is_sound(bytes.subspan(end + kLength, size))) return;
-  has_doubted_length_ = true;
+  if (last_read_ < kShortRead && ++short_reads_ == kMostShortReads) throw Error(kDamaged);
+  if (std::exchange(has_doubted_length_, true)) return;
   for (size_t at = end; at-- != 0;) {
     if (end - at > kLength + sizeof(uint64_t) && load<uint32_t>(&bytes[at]) == end - at - kLength) end = at;
   }
-  if (is_sound(bytes.first(end))) throw Error("a frame's length was damaged on its way");
+  if (is_sound(bytes.first(end))) throw Error(kDamaged);
 }
 
 std::optional<ByteView> FrameReader::next() {
@@ -146,6 +151,7 @@ std::optional<ByteView> FrameReader::next() {
     return std::nullopt;
   }
   has_doubted_length_ = false;
+  short_reads_ = 0;
   begin_ += sizeof(uint32_t) + size;
   return verified({buffer_.data() + begin_ - size, size});
 }

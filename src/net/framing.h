@@ -38,7 +38,9 @@ class FrameReader {
   size_t begin_ = 0;  ///< The unread bytes are begin_ up to end_.
   size_t end_ = 0;
   size_t last_read_ = 0;
-  bool has_doubted_length_ = false;  ///< Of the frame at `begin_`.
+  // Of the reads within the frame at `begin_` that start with a sound one.
+  bool has_doubted_length_ = false;
+  uint32_t short_reads_ = 0;
   size_t longest_ = SIZE_MAX;
   size_t to_skip_ = 0;
   bool greeted_ = false;
