@@ -16,4 +16,7 @@ plan. Each now fails her run, with its cause.
 **Test:** `StreamFigures.ThoseThatNoGeneratorCouldHaveSavedAreRefused`, `NextGenerator.FailsAStreamWhoseCursorIsAtNoPlaceOfItsShots` and
 `NextGenerator.FailsAStreamThatHasShotsOfAnotherLength`. None was shown on a real cluster.
 
-**Cost:** None known. She can still give her own job counts that are plausible and false.
+**Cost:** None known.
+
+She could still give her own job counts that were plausible and false. So a user's certificate no longer opens a job's streams: `test_a_user_cannot_save_a_cursor_of_her_job`.
+The administrator's does, as does anyone in a cluster without credentials.

@@ -10,4 +10,4 @@
 
 **Cost:** None known.
 
-**Left open:** A node that has just started counts an open stream's reserve only once it has loaded that stream's model.
+A node that has just started takes the reserve from the stream's record.

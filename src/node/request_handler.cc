@@ -41,6 +41,7 @@ struct RequestHandler {
     wanted.model_source = parts.self;
     if (open.near.size() > kMaxNodeId + 1) throw Error("an opening names more nodes than a cluster can have");
     check_name("stream name", wanted.name);
+    check_is_no_jobs(wanted.user, wanted.name);
     if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
       throw Error("the client asks for version {} of rule {}, which a node of rule version {} doesn't have",
                   wanted.rule_version, wanted.rule, kHighestModelVersion);
@@ -63,7 +64,10 @@ struct RequestHandler {
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::map<RunTag, uint64_t> promised = room_of_opening_runs(wanted.user);
-    const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model, promised);
+    const std::optional<uint64_t> other_models = bytes_of_other_models(wanted);
+    std::optional<NoRoom> no_room =
+        other_models ? check_models(*other_models + wanted.model_bytes, limits) : std::nullopt;
+    if (!no_room) no_room = parts.streams.check_room(wanted, limits, model, promised);
     const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
     // A node judges the room by its own streams, so one that is given none can't.
     if (const auto own = catalog.members.find(parts.self);
@@ -83,6 +87,9 @@ struct RequestHandler {
                     .reason = "this node is reading the models of streams that may take the user's room"});
     OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
     room.revision = catalog.revision;
+    if (other_models)
+      room.model_bytes =
+          std::min(room.model_bytes, limits.model_bytes - std::min(limits.model_bytes, *other_models));
     for (const auto& [run, bytes] : promised) room.opening_runs.insert(run);
     const auto done = [*this, open, ready](const CatalogResult& result) {
       const bool is_overtaken = result.outcome == CatalogResult::Outcome::kDone && !result.stream &&
@@ -90,6 +97,19 @@ struct RequestHandler {
       is_overtaken ? create(open, ready, true) : reply(answer_of(result));
     };
     parts.control.create_stream(wanted, done, open.as_of, open.near, caller, room);
+  }
+
+  /// Of its user's streams on all nodes. Nothing if one of those has its model, or if this node has them all.
+  std::optional<uint64_t> bytes_of_other_models(const StreamRecord& wanted) const {
+    if (parts.cluster.replicas == 0) return std::nullopt;
+    std::set<std::string_view> counted;
+    uint64_t bytes = 0;
+    for (const StreamId id : parts.control.indexed_catalog().streams_of(wanted.user)) {
+      const StreamRecord& other = *parts.control.catalog().stream(id);
+      if (other.model_id == wanted.model_id) return std::nullopt;
+      if (counted.insert(other.model_id).second) bytes += other.model_bytes;
+    }
+    return bytes;
   }
 
   std::map<RunTag, uint64_t> room_of_opening_runs(const std::string& user) const {
@@ -104,6 +124,7 @@ struct RequestHandler {
 
   void operator()(const wire::Find& find) const {
     check_name("stream name", find.name);
+    check_is_no_jobs(owner(find.user), find.name);
     parts.control.find_stream(owner(find.user), find.name, pass_on());
   }
 
@@ -217,6 +238,12 @@ struct RequestHandler {
       throw Error("stream {} isn't one of user \"{}\"", id, caller.user);
     }
     return stream;
+  }
+
+  void check_is_no_jobs(const std::string& user, const std::string& name) const {
+    const StreamRecord* const stream = parts.control.stream(user, name);
+    if (caller.role == Caller::Role::kUser && stream && stream->job_run != 0)
+      throw Error("stream \"{}\" is a job's, and only the job may use it", name);
   }
 
   /// The user whom a request names.

@@ -387,6 +387,8 @@ void Session::handle(const wire::Locate& locate) {
 void Session::handle(const roundlog::Request& request) {
   const HeldStream* const held = parts_.streams.find(request.stream);
   if (!held && parts_.is_deleted(request.stream)) return channel_.send(wire::Located{request.stream});
+  if (held && held->record.job_run != 0 && caller_->role == Caller::Role::kUser)
+    throw Error("stream {} is a job's", request.stream);
   parts_.moves.on_request(request);
   if (const auto* const append = std::get_if<roundlog::Append>(&request.body);
       append && held && !held->watchers.empty()) {
