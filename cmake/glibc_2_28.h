@@ -10,6 +10,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <ctime>
 
@@ -33,7 +34,21 @@ inline void closefrom(int first) {
   close(list);
 }
 
-// These two are the system's own where it has them. Before glibc 2.30, they can only go by the wall clock.
+// These two are the system's own from glibc 2.30 on. Before that, a condition can only go by the wall clock.
+
+inline int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
+  static const auto own = reinterpret_cast<decltype(&sem_clockwait)>(dlsym(RTLD_NEXT, "sem_clockwait"));
+  if (own != nullptr) return own(semaphore, clock, deadline);
+  constexpr timespec kNap{0, 20'000};  // Its one caller waits for a few milliseconds at most.
+  for (timespec now{}; sem_trywait(semaphore) != 0; nanosleep(&kNap, nullptr)) {
+    clock_gettime(clock, &now);
+    if (now.tv_sec != deadline->tv_sec ? now.tv_sec < deadline->tv_sec : now.tv_nsec < deadline->tv_nsec)
+      continue;
+    errno = ETIMEDOUT;
+    return -1;
+  }
+  return 0;
+}
 
 inline timespec by_wall_clock(clockid_t clock, const timespec* deadline) {
   constexpr long kSecond = 1'000'000'000;
@@ -43,13 +58,6 @@ inline timespec by_wall_clock(clockid_t clock, const timespec* deadline) {
   clock_gettime(CLOCK_REALTIME, &wall);
   const long nanoseconds = kSecond + deadline->tv_nsec - own.tv_nsec + wall.tv_nsec;
   return {deadline->tv_sec - own.tv_sec + wall.tv_sec - 1 + nanoseconds / kSecond, nanoseconds % kSecond};
-}
-
-inline int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
-  static const auto own = reinterpret_cast<decltype(&sem_clockwait)>(dlsym(RTLD_NEXT, "sem_clockwait"));
-  if (own != nullptr) return own(semaphore, clock, deadline);
-  const timespec end = by_wall_clock(clock, deadline);
-  return sem_timedwait(semaphore, &end);
 }
 
 #define _GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT 1
