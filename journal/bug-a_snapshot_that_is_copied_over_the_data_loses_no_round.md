@@ -8,7 +8,7 @@
 
 **Fix:** A journal vouches for itself only if the node was the last to change it. A write sets a file's times of modification and of change alike, and no program can set the latter.
 So a copy that keeps times leaves them apart in the last segment. One that doesn't keep them gives `journal/mark` another time than it holds. A mark that the journal remembers and that is gone counts too.
-Birth times are no longer needed.
+Birth times now only [tell a restore from a `chmod`](bug-a_chmod_excuses_no_other_nodes_old_copy.md).
 
 **Not chosen:**
 

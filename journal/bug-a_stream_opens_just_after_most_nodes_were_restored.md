@@ -8,4 +8,4 @@
 
 **Test:** `Misgivings.AStreamOpensWhileAMajorityOfCopiesStarts`.
 
-**Cost:** Until then it could excuse another node's later copy, for those streams alone.
+**Cost:** At first it [excused later copies too](bug-an_earlier_restore_excuses_no_copy_of_a_new_stream.md).

@@ -6,7 +6,6 @@ void Learner::absorb(Replica& replica, const Summary& other) {
   Votes& votes = replica.votes;
   const Incarnation incarnation = votes.incarnations.of(options_.self);
   bool grew = votes.incarnations.merge(other.incarnations);
-  if (rejoin_.is_undecided(replica)) grew |= choose_owners(replica, other);
   if (replica.contradicts(other)) {
     rejoin_.on_fork(replica, other);
   } else if (rejoin_.heeds(replica, other) && !rejoin_.is_undecided(replica)) {
@@ -24,35 +23,6 @@ void Learner::absorb(Replica& replica, const Summary& other) {
     replica.standing = Standing::kRestarted;
     rejoin_.begin(replica);
   }
-}
-
-/// Generations go back with the disks, so they don't say whose history goes on. Nobody heeds a lost replica
-/// without an operator's order, so this decides nothing by itself.
-bool Learner::choose_owners(Replica& replica, const Summary& other) {
-  Votes& votes = replica.votes;
-  const auto is_rival = [&](uint64_t opened_under, const Epoch& mine, const Epoch& theirs) {
-    return other.resumption && other.resumption < opened_under && mine.owner != 0 &&
-           theirs.owner != mine.owner;
-  };
-  const auto leap = [](Epoch& promised, Epoch& accepted, const Epoch& theirs) {
-    if (theirs < promised || !promised.same_owner(accepted)) return false;
-    accepted.generation = promised.generation += kGenerationLeap;
-    return true;
-  };
-  const bool has_rival_producer = is_rival(votes.opened_under, votes.promised, other.promised);
-  if (outlasts(other, replica.summary())) {
-    if (!has_rival_producer || replica.holds(other.commit)) return false;
-    votes.promised = votes.accepted = {};
-    return true;
-  }
-  bool grew = has_rival_producer && other.end.index <= replica.commit() &&
-              leap(votes.promised, votes.accepted, other.promised);
-  CursorCopy& cursor = votes.cursor;
-  if (other.cursor && is_rival(votes.claimed_under, cursor.promised, other.cursor->promised) &&
-      furthest_read(other) <= cursor.cursor.progress) {
-    grew |= leap(cursor.promised, cursor.version.epoch, other.cursor->promised);
-  }
-  return grew;
 }
 
 void Learner::take_copy(NodeId from, Replica& replica, const Copy& copy) {
@@ -176,7 +146,9 @@ bool Learner::take_progress(Replica& replica, const Summary& other) {
     mine = theirs;
     return grew = true;
   };
-  raise(votes.promised, other.promised);
+  const bool will_yield = other.standing == Standing::kLost && other.resumption > votes.resumption &&
+                          outlasts(replica.summary(), other);
+  if (!will_yield) raise(votes.promised, other.promised);
   if (other.cursor) raise(votes.cursor.promised, other.cursor->promised);
   if (replica.holds(other.commit)) store_.commit(replica, other.commit.index);
   if (replica.commit() >= replica.peers_commit.first)

@@ -29,10 +29,6 @@ class Learner {
   bool is_missed(const Replica& replica) const;
 
  private:
-  /// For a lost replica whose clients opened after a resumption that the other missed. They outrank the
-  /// other's if their history is the one to go on, and otherwise its producer is forgotten. True if its votes
-  /// changed.
-  static bool choose_owners(Replica& replica, const Summary& other);
   uint64_t last_recovery(const Summary& other) const;
   /// Two replicas with one number drop their entries for each other's. So it passes only between voters, once
   /// each has the other's log.

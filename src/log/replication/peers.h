@@ -55,6 +55,8 @@ class Peers {
   Duration queueing(NodeId node) const;
   /// The least within which a lively quorum answers, or none if there is no such quorum.
   Duration queueing(const Placement& placement) const;
+  /// Whether this run has heard two of its runs.
+  bool has_restarted(NodeId node) const { return is_known(node) && peers_.at(node).runs_heard > 1; }
   bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
@@ -70,6 +72,7 @@ class Peers {
     uint64_t unechoed = 0;
     uint32_t beats_without_echo = 0;
     uint32_t beats_before_last_echo = 0;
+    uint64_t runs_heard = 0;
   };
 
   Peer& meet(NodeId node);

@@ -23,7 +23,9 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
-bool is_copy(const Replica& replica) { return replica.votes.is_copy || replica.resumed_as_copy; }
+bool is_copy(const Replica& replica) {
+  return replica.votes.copied == Copied::kSurely || replica.resumed_as_copy;
+}
 
 }  // namespace
 
@@ -135,7 +137,8 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
-  response.is_copy = is_copy(*replica);
+  // A peer that has started again since they met was no part of this node's restore.
+  response.is_copy = is_copy(*replica) && !(replica->opened_at && peers_.has_restarted(from));
   response.known_old = store_.node().known_old;
   response.found_old_at = store_.node().found_old_at;
   for (const NodeId node : replica->votes.placement.members()) {
@@ -225,7 +228,7 @@ bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
   const size_t replicas = replica.votes.placement.replicas.size();
   // Whoever puts back a majority means the stream to go on from there.
-  return replica.votes.is_copy && found.whole < replicas && 2 * found.copies <= replicas;
+  return replica.votes.copied != Copied::kNo && found.whole < replicas && 2 * found.copies <= replicas;
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -313,6 +316,49 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   } else if (replica.standing != Standing::kLost && !std::exchange(attempt.forked, true)) {
     spdlog::error("stream {} has two histories, and waits for `seamgrid recover`", replica.id);
   }
+}
+
+/// Generations go back with the disks, so they don't say whose history goes on. Only a replica that is behind
+/// no other of its own history leaps, so the order within that stays.
+void Rejoin::choose_owners(Replica& replica, const Attempt& attempt) {
+  Votes& votes = replica.votes;
+  CursorCopy& cursor = votes.cursor;
+  struct Contest {
+    bool is_outranked = false;  ///< By another history's owner.
+    bool leads = true;
+  } writing, reading;
+  bool yields = false;
+  for (const auto& [node, response] : attempt.responses) {
+    const Summary& other = response.summary;
+    const CursorCopy theirs = other.cursor.value_or(CursorCopy{});
+    const bool is_intact = other.standing != Standing::kLost && !response.known_old && other.resumption;
+    const bool goes_on = outlasts(other, replica.summary());
+    if (is_intact && other.resumption < votes.opened_under && other.promised.owner != votes.promised.owner) {
+      writing.is_outranked |= other.promised > votes.promised;
+      writing.leads &= !goes_on && other.end.index <= replica.commit();
+      yields |= goes_on && !replica.holds(other.commit);
+    } else {
+      writing.leads &= other.promised <= votes.promised && !is_behind(replica, other);
+    }
+    if (is_intact && other.resumption < votes.claimed_under &&
+        theirs.promised.owner != cursor.promised.owner) {
+      reading.is_outranked |= theirs.promised > cursor.promised;
+    } else {
+      reading.leads &= theirs.promised <= cursor.promised && theirs.version <= cursor.version;
+    }
+    reading.leads &= !goes_on && std::max(other.released, theirs.cursor.progress) <= cursor.cursor.progress;
+  }
+  const auto leap = [&](const Contest& contest, Epoch& promised, Epoch& accepted) {
+    if (!contest.is_outranked || !contest.leads || promised.owner == 0 || !promised.same_owner(accepted))
+      return;
+    accepted.generation = promised.generation += kGenerationLeap;
+    store_.save_state(replica);
+  };
+  leap(writing, votes.promised, votes.accepted);
+  leap(reading, cursor.promised, cursor.version.epoch);
+  if (!yields || !attempt.accepts_losses) return;
+  votes.promised = votes.accepted = {};
+  store_.save_state(replica);
 }
 
 /// The voters have all that was ever acknowledged, so it needs to keep only the entries that spare it
@@ -511,6 +557,8 @@ void Rejoin::advance(Replica& replica) {
   std::erase_if(attempt.responses, [&](const auto& given) {
     return given.second.summary.incarnations.of(given.first) < votes.incarnations.of(given.first);
   });
+  if (is_undecided(replica) && tally(replica, attempt).answered == votes.placement.replicas.size())
+    choose_owners(replica, attempt);
   if (!suffices(replica, attempt)) return;
   // The witnesses needn't know the incarnations taken under other placements, so each has its own range.
   const Incarnation last = std::max(votes.incarnations.of(options_.self),
@@ -578,7 +626,7 @@ void Rejoin::advance(Replica& replica) {
   votes.resumption = resumption_after(replica, attempt);
   replica.resumed_as_copy =
       !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
-  votes.is_copy = false;
+  votes.copied = Copied::kNo;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

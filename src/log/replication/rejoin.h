@@ -120,6 +120,9 @@ class Rejoin {
   bool has_enough_voters(const Replica& replica, const Attempt& attempt) const;
   /// Whether it is lost, and goes on from what voters say.
   bool defers_to_voters(const Replica& replica, const Attempt& attempt) const;
+  /// For a lost replica that all have answered, and whose clients opened after a resumption that an intact
+  /// one missed. They outrank that one's if their history goes on, and otherwise its producer is forgotten.
+  void choose_owners(Replica& replica, const Attempt& attempt);
   void give_up_claims(Replica& replica, const Attempt& attempt);
   void discard(Replica& replica, Attempt& attempt);
   /// Whether the latest cursor among the answers is behind what was released or discarded before they were

@@ -22,9 +22,9 @@ class SimulatedDisk final : public Disk {
   void write(const Location& location, Fill fill, std::function<void(std::string)> done) override;
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
-  Provenance provenance(uint64_t /*last_segment*/) const override { return {.is_copy = was_copied}; }
+  Provenance provenance(uint64_t /*last_segment*/) const override { return {.copied = was_copied}; }
   void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t)>& /*on_marked*/) override {
-    was_copied = false;
+    was_copied = Copied::kNo;
   }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
@@ -39,7 +39,7 @@ class SimulatedDisk final : public Disk {
   Time unreadable_until;             ///< Reads fail, or give wrong bytes.
   std::optional<Location> bad_spot;  ///< Reads of it fail.
   Duration slowness{};               ///< Added to each write.
-  bool was_copied = false;
+  Copied was_copied = Copied::kNo;
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.
 

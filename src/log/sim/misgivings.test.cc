@@ -10,14 +10,14 @@ class Misgivings : public Scenario {
  protected:
   Misgivings() { EXPECT_TRUE(append(7) && levels()); }
 
-  void put_back(NodeId node, const Platter& copy, bool shows = true) {
+  void put_back(NodeId node, const Platter& copy, Copied shows = Copied::kSurely) {
     nodes[node].crash();
     nodes[node].disk_is_copy = shows;
     restart_with(node, copy);
   }
 
   /// Nodes 0 and 1 acknowledge seven more rounds. Then node 0 is put back, and only node 2 is beside it.
-  void put_back_beside_absent_peer(bool shows = true) {
+  void put_back_beside_absent_peer(Copied shows = Copied::kSurely) {
     nodes[2].crash();
     const Platter copy = nodes[0].platter;
     ASSERT_TRUE(append(7));
@@ -65,7 +65,7 @@ TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
 
 /// A known issue: journal/bug-old_disks_resume_unnoticed.md.
 TEST_F(Misgivings, DISABLED_AWholeDiskThatIsRolledBackWaitsToo) {
-  put_back_beside_absent_peer(/*shows=*/setting("CONTROL", 0) != 0);
+  put_back_beside_absent_peer(setting("CONTROL", 0) != 0 ? Copied::kSurely : Copied::kNo);
   expect_to_wait_for_node_1();
 }
 
@@ -127,6 +127,31 @@ TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
   EXPECT_EQ(reopen(), std::nullopt);
   nodes[1].start();
   EXPECT_EQ(reopen(), 14);
+}
+
+TEST_F(Misgivings, NorOneOfAStreamThatWasOpenedSince) {
+  for (const NodeId node : {0, 1, 2}) put_back(node, nodes[node].platter);
+  world.run_for(3s);
+  world.cuts = {{0, 2}, {1, 2}, {kFirstClient, 2}};
+  world.run_for(1s);
+  const Platter copy = nodes[0].platter;
+  stream = cluster.create_stream({0, 1, 2});
+  ASSERT_TRUE(reopen() && append(14));
+  producer.reset();
+  for (const NodeId node : {0, 1}) nodes[node].crash();
+  world.run_for(100ms);
+  world.cuts.clear();
+  put_back(0, copy);
+  EXPECT_EQ(reopen(), std::nullopt);
+  nodes[1].start();
+  EXPECT_EQ(reopen(), 14);
+}
+
+TEST_F(Misgivings, FilesThatWereOnlyTouchedExcuseNoCopy) {
+  nodes[2].crash();
+  nodes[2].disk_is_copy = Copied::kPerhaps;
+  put_back_beside_absent_peer();
+  expect_to_wait_for_node_1();
 }
 
 TEST_F(Misgivings, ABadBatchInTheLastWriteWaitsForItsOtherHolder) {

@@ -427,6 +427,18 @@ TEST_P(KeptHistory, KnowsNoProducerThatOpenedOnTheOldDisks) {
   EXPECT_TRUE(is_disowned(dropped));
 }
 
+TEST_P(KeptHistory, KeepsItsProducerIfALongerOneShowsAndIsLost) {
+  write(3, 7);
+  restore(backup);
+  write(GetParam(), 7);
+  ASSERT_TRUE(reopen());
+  nodes[2].start();
+  world.run_for(3s);
+  restart_with(2, {});
+  node_2_returns();
+  EXPECT_TRUE(append(7, 5s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Forks, KeptHistory, testing::Values(0, 1));
 
 TEST_F(TwoHistories, TheCursorOfFewLargeBatchesHidesNoRoundsOfManySmallOnes) {

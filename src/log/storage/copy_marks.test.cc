@@ -36,9 +36,9 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
       start_node();
       run(backup);
       write_frame();
-      EXPECT_FALSE(found().is_copy);
+      EXPECT_EQ(found().copied, Copied::kNo);
       run(restore);
-      EXPECT_TRUE(found().is_copy) << backup << "; " << restore;
+      EXPECT_NE(found().copied, Copied::kNo) << backup << "; " << restore;
       EXPECT_EQ(found().mark, marked);
     }
   }
@@ -47,18 +47,37 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
 TEST_F(CopyMarks, ShowACopyOfFilesThatWereNeverMarked) {
   start_node();
   run("rm data/mark");
-  EXPECT_FALSE(found().is_copy);
+  EXPECT_EQ(found().copied, Copied::kNo);
   run("mv data copy && cp -a copy data");
-  EXPECT_TRUE(found().is_copy);
+  EXPECT_NE(found().copied, Copied::kNo);
+}
+
+TEST_F(CopyMarks, ShowABackupOfWhichOnlyTheMarkHadToBePutBack) {
+  for (const char* const restore : {"cp -a copy/mark data", "cp -a --remove-destination copy/mark data"}) {
+    start_node();
+    run("cp -a data copy && sleep 2");
+    write_mark(directory.path() / "data/mark", marked);
+    EXPECT_EQ(found().copied, Copied::kNo);
+    run(restore);
+    EXPECT_NE(found().copied, Copied::kNo) << restore;
+  }
+}
+
+TEST_F(CopyMarks, AreNotSureOfFilesThatWereOnlyTouched) {
+  for (const char* const change : {"chmod -R u+r data", "touch data/*"}) {
+    start_node();
+    run(change);
+    EXPECT_EQ(found().copied, Copied::kPerhaps) << change;
+  }
 }
 
 TEST_F(CopyMarks, TakeNeitherAMoveNorTheNodesOwnLinkForACopy) {
   start_node();
   run("mv data moved && mv moved data");
-  EXPECT_FALSE(found().is_copy);
+  EXPECT_EQ(found().copied, Copied::kNo);
   run("ln data/segment aside");
   own_change(open_file(segment, O_RDONLY));
-  EXPECT_FALSE(found().is_copy);
+  EXPECT_EQ(found().copied, Copied::kNo);
 }
 
 }  // namespace

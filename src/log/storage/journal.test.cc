@@ -102,6 +102,8 @@ TEST_F(JournalTest, RefusesTheFilesOfTwoJournalsAndRemovesNone) {
       world.run_for(100ms);
     }
     mixed.insert(platter.begin(), platter.end());
+    EXPECT_NO_THROW(sim::replay_copy(world, mixed)) << "if a node has written to it since";
+    other_disk.was_copied = Copied::kSurely;
     EXPECT_THAT([&] { replay_journal(other_disk); }, ThrowsMessage<Error>(HasSubstr("Empty the directory")));
     EXPECT_EQ(mixed.size(), 2U);
   }

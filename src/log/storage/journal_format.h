@@ -67,10 +67,11 @@ struct NodeRecord {
   GivenUp given_up;
   uint64_t found_old_at = 0;  ///< See `Hello`.
   std::vector<Doubt> doubts;  ///< No more than `GivenUp::kMostListed`.
-  bool is_copy = false;       ///< See `Provenance`. It lasts until every stream in the catalog has a state.
-  uint64_t marked = 0;        ///< By the last `Disk::mark_as_original`.
+  /// See `Provenance`. It lasts until every stream in the catalog has a state.
+  Copied copied = Copied::kNo;
+  uint64_t marked = 0;  ///< By the last `Disk::mark_as_original`.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
-            known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts, is_copy, marked)
+            known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts, copied, marked)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

@@ -49,6 +49,12 @@ class Replayer {
     if (!numbers_.empty()) result_.extent.last_segment = numbers_.back();
     next_frame_ = first_live_frame();
     for (size_t at = 0; at < numbers_.size(); ++at) replay_segment(at);
+    if (mixed_at_ != 0 && !result_.extent.segments.empty()) {
+      // An earlier release may have gone on from the mixture, and what it has saved since must be kept.
+      if (disk_.provenance(result_.extent.segments.back().number).copied != Copied::kNo)
+        throw_mixed_journals();
+      damaged_.insert(mixed_at_);
+    }
     allow_for_bad_blocks();
     result_.extent.last_frame = next_frame_ - 1;
     if (!damaged_.empty()) result_.extent.last_damaged_segment = *damaged_.rbegin();
@@ -92,7 +98,7 @@ class Replayer {
     JournalSegment segment{.number = number, .bytes = bytes.size()};
     for (const Frame& frame : synced_frames(at, bytes)) {
       // One journal's frames are in order, and only a bare one comes twice.
-      if (frame.number < std::exchange(last_found_, frame.number)) throw_mixed_journals();
+      if (frame.number < std::exchange(last_found_, frame.number)) mixed_at_ = number;
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
@@ -218,6 +224,7 @@ class Replayer {
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;
+  uint64_t mixed_at_ = 0;                      ///< The last segment that is out of order.
   uint64_t last_found_ = 0;                    ///< Needed or not.
   std::pair<uint64_t, size_t> last_frame_at_;  ///< Its segment and offset.
   uint64_t last_gap_ = 0;                      ///< The frame after the last that is missing, or 0.

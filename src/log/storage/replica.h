@@ -47,13 +47,13 @@ struct Votes {
   std::map<uint64_t, Index> committed_under;
   /// Set while `released` may be another history's. Only the rounds before this are discarded meanwhile.
   std::optional<Round> kept_from;
-  /// Its files were copied, so it may be of any age. It lasts until the replica has won back its vote.
-  bool is_copy = false;
+  /// A copy may be of any age. It lasts until the replica has won back its vote.
+  Copied copied = Copied::kNo;
   // The `resumption` at the last opening by a producer, and by a consumer, that this replica took part in.
   uint64_t opened_under = 0;
   uint64_t claimed_under = 0;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
-            resumption, gone_back, earlier_replicas, committed_under, kept_from, is_copy, opened_under,
+            resumption, gone_back, earlier_replicas, committed_under, kept_from, copied, opened_under,
             claimed_under)
 
   Votes without_claims() const {

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <cstring>
 #include <thread>
@@ -27,8 +26,10 @@ constexpr int kSpareFiles = 2;
 constexpr size_t kReserveAhead = size_t{4} << 20;
 /// Before a segment is freed, all that waits for the disk joins the current one, and what is still wanted may
 /// fill another. These files keep room for the two.
-constexpr std::array kReserveFileBytes{off_t{128} << 20, off_t{64} << 20};
-constexpr int kReserveFiles = kReserveFileBytes.size();
+constexpr int kReserveFiles = 2;
+constexpr off_t kReserveFileBytes = off_t{64} << 20;
+/// While the disk has this much free, the first of them is made twice as large.
+constexpr uintmax_t kRoomForDoubling = uintmax_t{256} << 20;
 /// A shorter journal has nothing to free.
 constexpr off_t kBytesForReserve = off_t{128} << 20;
 
@@ -183,13 +184,15 @@ void SegmentFiles::fill_reserve() {
       bool is_skipped = false;
       const Fd file = open_or_wait(path, O_WRONLY | O_CREAT);
       persist(path, [&] {
-        if (fallocate(file.get(), 0, 0, kReserveFileBytes.at(part)) == 0 || !is_full(errno)) return 0;
+        if (fallocate(file.get(), 0, 0, kReserveFileBytes) == 0 || !is_full(errno)) return 0;
         is_skipped = is_freeing_;
         return is_skipped ? 0 : -1;
       });
       if (is_skipped) return;
     }
     lacks_reserve_ = false;
+    if (std::error_code unknown; std::filesystem::space(directory_, unknown).available >= kRoomForDoubling)
+      fallocate(open_or_wait(path_of_reserve(0), O_WRONLY).get(), 0, 0, 2 * kReserveFileBytes);
   });
 }
 

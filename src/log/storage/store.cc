@@ -19,11 +19,12 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   const Provenance files =
       journal_.last_written_segment() != 0 ? disk.provenance(journal_.last_written_segment()) : Provenance{};
   if (files.mark != 0 && files.mark < node_.marked) throw_mixed_journals();
-  if (files.is_copy || files.mark < node_.marked) {
+  if (files.copied != Copied::kNo || files.mark < node_.marked) {
     spdlog::info(
         "the journal's files are copies, so its streams wait until their other replicas can confirm them");
-    node_.is_copy = true;
+    node_.copied = std::max({node_.copied, files.copied, Copied::kPerhaps});
   }
+  const bool is_copy = node_.copied != Copied::kNo;
   for (auto& [id, replica] : replicas_) {
     index_.emplace(id, &replica);
     held_bytes_ += replica.cost_from(replica.first());
@@ -31,8 +32,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       cache({id, index, replica.slot(index).entry().cost()});
     }
     replica.last_frame = journal_.synced_frame();
-    replica.votes.is_copy |= node_.is_copy;
-    if (replica.standing == Standing::kLost || node_.is_copy) save_state(replica);
+    replica.votes.copied = std::max(replica.votes.copied, node_.copied);
+    if (replica.standing == Standing::kLost || is_copy) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
@@ -47,10 +48,10 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     }
     distrust();
   }
-  may_be_restoring_ = node_.is_copy;
-  if (node_.is_copy) save_node();
-  journal_.when_synced(node_.is_copy ? journal_.open_frame() : 0, [this, last = std::max(files.mark,
-                                                                                         node_.marked)] {
+  may_be_restoring_ = node_.copied == Copied::kSurely;
+  if (is_copy) save_node();
+  journal_.when_synced(is_copy ? journal_.open_frame() : 0, [this,
+                                                             last = std::max(files.mark, node_.marked)] {
     disk_.mark_as_original(last, [this](uint64_t mark) { node_.marked = mark; });  // The next stamp saves it.
   });
 }
@@ -68,8 +69,8 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   index_.emplace(stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
-  replica.votes.is_copy = node_.is_copy && standing != Standing::kVoter;
-  replica.resumed_as_copy = may_be_restoring_ && standing == Standing::kVoter;
+  if (standing != Standing::kVoter) replica.votes.copied = node_.copied;
+  replica.resumed_as_copy = may_be_restoring_ && standing == Standing::kVoter && placement.version == stream;
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);

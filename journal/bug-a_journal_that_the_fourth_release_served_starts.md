@@ -1,0 +1,11 @@
+# A mixed journal that 0.3.0 had gone on from was refused
+
+**Found by:** a model that wrote none of the code, testing [that refusal](bug-a_backup_over_a_fresh_start_keeps_its_rounds.md).
+
+**How it showed, and why:** The mixture stays until its segments are freed. The upgraded node wouldn't start, and its advice would have lost all that was saved since.
+
+**Fix:** It refuses only if the last segment is a copy, so that no node has written since. Otherwise it frees those segments.
+
+**Test:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone`.
+
+**Cost:** An earlier release's backup isn't refused over a fresh start that has more frames than it.

@@ -1,0 +1,11 @@
+# A finished restore excused a later copy, for new streams
+
+**Found by:** a model that wrote none of the code, testing [streams that open during a restore](bug-a_stream_opens_just_after_most_nodes_were_restored.md).
+
+**How it showed, and why:** A restored node counted as a copy for the first new stream, however much later that came. It was paused while the others wrote that stream, and then let one of them resume from an old copy: 20 shots became 10.
+
+**Fix:** It counts so only towards the run of each peer that it met first.
+
+**Test:** `Misgivings.NorOneOfAStreamThatWasOpenedSince`.
+
+**Cost:** None known.
