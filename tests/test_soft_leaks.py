@@ -85,3 +85,17 @@ def test_a_dead_ancilla_costs_no_distance() -> None:
         for decoder in (Decoder(circuit), pymatching.Matching.from_stim_circuit(circuit))
     )
     assert own <= 1.3 * theirs + 5
+
+
+def test_a_leak_in_the_other_basis_is_no_evidence_of_errors() -> None:
+    base = stim.Circuit.generated(
+        "surface_code:rotated_memory_x", distance=3, rounds=30, after_clifford_depolarization=0.002
+    )
+    chances = np.full(base.num_measurements, 0.002)
+    decoder = Decoder(with_readout(base, chances))
+    chances[6 : 8 * 29 : 8] = 0.5
+    true = with_readout(base, chances)
+    events, flips = true.compile_detector_sampler(seed=1).sample(10_000, separate_observables=True)
+    own = decoder.decode_batch(events, measurement_flip_probabilities=np.tile(chances, (10_000, 1)))
+    theirs = pymatching.Matching.from_stim_circuit(true).decode_batch(events)
+    assert (own != flips).sum() < (theirs != flips).sum()

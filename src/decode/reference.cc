@@ -123,7 +123,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
       !shifts.empty() && has_leak(model, slab.begin, slab.shot_length, shifts.first(slab.rounds()));
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
-      return guided_weight(graph, link, pass.guides, results, shifts, shifts_offers(model)) -
+      return guided_weight(graph, link, pass.guides, results, shifts, is_leaked || shifts_offers(model)) -
              (is_leaked ? kMinWeight : 0);
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];

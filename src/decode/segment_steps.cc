@@ -212,7 +212,7 @@ struct SegmentSteps::State {
         !std::ranges::all_of(steered.shifts, std::ranges::empty)) {
       shifter.start(kernel.state(), model.half_passes(rule), steered.edge_shifts);
       if (is_leaked) kernel.match_by_costs();
-      if (shifts_offers(model.model())) {
+      if (is_leaked || shifts_offers(model.model())) {
         kernel.before_each_half_pass([&](const HalfPass& pass) {
           shifter.take_offers(offers.find(model, first_window, steered.shifts, pass, kernel));
         });
