@@ -21,8 +21,8 @@ Until one returns, no stream opens, and no job starts, ends or counts unlogged p
 The cause of both faults is that a quorum is worked out from the number of machines, which holds only while all agree on the number of voters. `safe_to_stop` could use etcd's own list, and we didn't build that.
 But `recover`, and the rule that exactly a quorum resumes after a power loss, act when etcd doesn't answer, and a node that has restarted has no list. It would have to be saved, and an old disk would bring an old one.
 
-**Fix:** The catalog holds the number of voters, `most_voters`, from cluster version 5 on. Without `replicas`, seven or more nodes all vote, up to 15. The catalog then outlasts whatever the streams do.
-With `replicas`, streams have at most five copies, and five voters match that. The number changes only once every member's cluster file calls for the other, and voters that are left over leave one by one.
+**Fix:** The catalog holds the number of voters, `most_voters`, from cluster version 5 on. Without `replicas`, there are as many as undrained nodes, if those are 7 to 15. The catalog then outlasts whatever the streams do.
+With `replicas`, streams have at most five copies, and five voters match that. A change of `replicas` counts only once every undrained member's cluster file has it, and voters that are left over leave one by one.
 
 | The first try's obstacle | Now |
 |---|---|
@@ -31,7 +31,8 @@ With `replicas`, streams have at most five copies, and five voters match that. T
 | `recover`'s guard took four for a quorum. | It still assumes three, the least that a quorum can be. |
 | Five racks survive two only with five voters. | That is promised only with `replicas`. We had wrongly taken it to rule out any other number. |
 
-The first version failed on 16 simulated nodes: those past the tenth called themselves serving for one step before they joined. They now wait, and 300 seeds of each test below pass.
+The first version failed on 16 simulated nodes: those past the tenth called themselves serving for one step before they joined. They now wait.
+It also [let drained machines vote](bug-drained_machines_that_are_off_cost_the_catalog_no_slack.md).
 
 **Cost:** On such clusters every node runs an etcd, with 25 to 40 MiB of writes in memory and [1.6 to 9% of a core](cells.md#results), and each change waits for most nodes' disks.
 Spare voters used to let the catalog outlive a majority that failed one at a time, and now it stops with the streams. `machine remove` of an earlier release waits in vain for etcd to have five members.

@@ -13,4 +13,17 @@ No run had a stream over 50 ms, or a refused, wrong or missing round. Each cell 
 | 4 | 8.8, 7.8 | 20.2, 16.9 | 92.2, 91.2 | 19.6, 19.2 | 21.6, 8.6 |
 
 The medians differ by 0 to 5%, and lie within the release's range. Lag follows the host's load, so four turns can't rule out a few percent.
-The fixes were timed only together. Devices, programs and jobs weren't timed, nor were the few fixes after b38bf5cd.
+The fixes were timed only together. Devices, programs and jobs weren't timed.
+
+## With the second sync
+
+Since 371d9425 an acknowledgement [waits for one more sync](bug-a_flipped_bit_in_the_last_write_loses_no_round.md). These turns are of c689fd7a and b5ef02df, by the same method, and again nothing was refused, wrong, missing or over 50 ms.
+
+| Turn | Median lag, ms | p99 lag, ms | Nodes, ns a defect | Sweep, ns a defect | Wait for the host's cores, s |
+|---|---|---|---|---|---|
+| 1 | 7.6, 7.6 | 15.2, 15.4 | 97.6, 95.3 | 20.4, 19.8 | 2.8, 0.6 |
+| 2 | 7.3, 7.7 | 14.8, 15.4 | 93.7, 96.5 | 19.5, 20.0 | 0.6, 0.5 |
+| 3 | 8.1, 8.6 | 16.3, 16.9 | 98.7, 103.4 | 20.8, 21.4 | 7.6, 6.7 |
+| 4 | 7.8, 7.6 | 15.6, 15.3 | 100.7, 97.2 | 21.0, 20.0 | 3.1, 0.5 |
+
+A slower disk would show the second sync, and so might `--low_latency`. Neither was timed.

@@ -50,12 +50,17 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
   }
 }
 
-void audit_disks(Cluster& cluster, std::deque<Client>& clients) {
+Catalog newest_catalog(Cluster& cluster) {
   Catalog newest;
   for (const NodeId node : cluster.nodes()) {
     std::optional<NodeStatus> status = cluster.server(node).status();
     if (status && status->catalog.revision > newest.revision) newest = std::move(status->catalog);
   }
+  return newest;
+}
+
+void audit_disks(Cluster& cluster, std::deque<Client>& clients) {
+  const Catalog newest = newest_catalog(cluster);
   std::map<NodeId, roundlog::Replayed> disks;
   for (const NodeId node : cluster.nodes())
     disks[node] = roundlog::sim::replay_copy(cluster.world, cluster.server(node).image().journal);
@@ -90,8 +95,11 @@ bool etcd_is_whole(Cluster& cluster) {
            std::ranges::count(cluster.file.nodes, member.peer_address, etcd_peer_address) != 0;
   });
   const size_t nodes = cluster.file.nodes.size();
-  const bool all_vote = cluster.file.replicas == 0 && nodes >= kUsualVoters + 2;
-  return voters == members.size() && voters == std::min(nodes, all_vote ? kMaxVoters : kUsualVoters);
+  const Catalog catalog = newest_catalog(cluster);
+  const size_t at_work = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
+  const bool all_vote = cluster.file.replicas == 0 && at_work >= kUsualVoters + 2;
+  return voters == members.size() &&
+         voters == (all_vote ? std::min(at_work, kMaxVoters) : std::min(nodes, kUsualVoters));
 }
 
 bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool job_runs) {

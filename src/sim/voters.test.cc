@@ -112,6 +112,23 @@ TEST(Voters, GrowAndShrinkWithTheCluster) {
   }
 }
 
+TEST(Voters, CountOnNoDrainedMachine) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 2); seed++) {
+    SCOPED_TRACE(seed);
+    const NodeId at_work = seed % 2 == 0 ? 5 : 7;
+    Cluster cluster(seed, {.nodes = at_work + 2});
+    cluster.found();
+    for (const NodeId id : {at_work, at_work + 1}) {
+      cluster.change(DrainNode{id});
+      cluster.world.run_for(cluster.world.between(0s, 5s));
+      cluster.server(id).lose_power();
+    }
+    cluster.world.run_for(40s);
+    for (NodeId id = 0; id < at_work / 2; id++) cluster.server(id).lose_power();
+    EXPECT_EQ(cluster.change(LimitUser{.name = "ada", .streams = 1}).most_voters, at_work);
+  }
+}
+
 TEST(Voters, FollowReplicasOnceEveryNodeHasRestartedWithIt) {
   for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 1); seed++) {
     SCOPED_TRACE(seed);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "base/error.h"
@@ -27,17 +28,22 @@ void EtcdSupervisor::raise_version() {
   if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
 }
 
-// The cluster files differ while `replicas` is being changed, so the number changes only once all agree.
+// Drained nodes may be off, so they are spares. The cluster files differ while `replicas` is being changed,
+// and that counts only once all agree.
 size_t EtcdSupervisor::agreed_most_voters(ClusterVersion version) {
-  const bool copies_to_all = cluster_.replicas == 0;
-  const bool needs_more = nodes_.size() - majority_of(nodes_.size()) >= majority_of(kUsualVoters);
-  const size_t wanted = copies_to_all && needs_more ? kMaxVoters : kUsualVoters;
-  if (wanted == most_voters_ || version < ClusterVersion::k5) return most_voters_;
-  if (!answers_ && server_.running()) survey();
-  const auto agrees = [&](NodeId id) {
-    return id == self_.id || (answers_->contains(id) && answers_->at(id).copies_to_all == copies_to_all);
-  };
-  return answers_ && std::ranges::all_of(nodes_ | std::views::keys, agrees) ? wanted : most_voters_;
+  auto at_work = nodes_ | std::views::values | std::views::filter(std::not_fn(&Member::draining));
+  const size_t count = std::ranges::distance(at_work);
+  if (version < ClusterVersion::k5 || count <= 2 * majority_of(kUsualVoters)) return kUsualVoters;
+  bool all_vote = most_voters_ > kUsualVoters;
+  if (all_vote != (cluster_.replicas == 0)) {
+    if (!answers_ && server_.running()) survey();
+    const auto wants_change = [&](const Member& node) {
+      return node.id == self_.id ||
+             (answers_->contains(node.id) && answers_->at(node.id).copies_to_all != all_vote);
+    };
+    if (answers_ && std::ranges::all_of(at_work, wants_change)) all_vote = !all_vote;
+  }
+  return all_vote ? std::min(count, kMaxVoters) : kUsualVoters;
 }
 
 // etcd checks a certificate only when a connection opens. Voters go in order of id.
