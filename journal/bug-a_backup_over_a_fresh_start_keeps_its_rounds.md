@@ -8,6 +8,8 @@
 
 **Fix:** Frames' numbers never fall from one segment to the next. A node that finds otherwise changes nothing, and says to empty the directory and put the backup back again.
 
-**Test:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone`.
+**Wrong guess:** That they never did in one journal. The cluster's simulator had a sound one refused, in 2 of 2,000 seeds. A trailer's copy that ended a block was read as a second instance of its frame, which replay had always skipped. It is now left out.
+
+**Tests:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone` and `JournalFormat.TakesNoCopyOfATrailerForAFrameWhereverItEnds`.
 
 **Cost:** None.

@@ -46,6 +46,8 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
 
 TEST_F(CopyMarks, ShowACopyOfFilesThatWereNeverMarked) {
   start_node();
+  run(": > data/mark");
+  EXPECT_EQ(found().copied, Copied::kNo);
   run("rm data/mark");
   EXPECT_EQ(found().copied, Copied::kNo);
   run("mv data copy && cp -a copy data");

@@ -201,7 +201,10 @@ std::vector<Frame> find_frames(uint64_t segment, const Blob& bytes) {
   }
   std::vector<Frame> in_order;
   in_order.reserve(frames.size());
-  for (auto& [offset, frame] : frames) in_order.push_back(std::move(frame));
+  for (auto& [offset, frame] : frames) {
+    // A trailer's copy that happens to end a block makes its frame seem to lie there too.
+    if (in_order.empty() || frame.number > in_order.back().number) in_order.push_back(std::move(frame));
+  }
   return in_order;
 }
 
