@@ -24,7 +24,7 @@ still start. So it does if the file has more than half as many nodes as before, 
 
 | The drill's file | Now |
 |---|---|
-| Names new nodes, and the live ones are silent as it starts | The node must run, for `recover`. But it turns clients and commands away for as long as its file lacks half of the catalog's members and names a later machine. So does an intact node that slept through most replacements, until it has caught up. |
+| Names new nodes, and the live ones are silent as it starts | The node must run, for `recover`. But it turns clients and commands away for as long as its file lacks half of the catalog's members and names an unknown machine. So does an intact node that slept through most replacements, until it has caught up, and one whose file is from before such replacements under 0.2.0, which recorded none. A first version spared that one by looking only at higher ids, and a tester's drill with lower ones got through. |
 | Omits the others, and a release before 0.3.0 made the backup | The journal's files show that they are a copy, which is then taken to have run with all members. Such a backup of a grown cluster's first node needs the present file. |
 | Has most nodes at their own addresses | **Open.** |
 

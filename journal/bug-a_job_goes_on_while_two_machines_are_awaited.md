@@ -4,7 +4,8 @@
 
 **How it showed, and why:** Three nodes grew to five, by two commands that waited for their machines, and one node died. No job ended, and after a restart the other two didn't resume. Majorities excuse only one member that has never come.
 
-**Fix:** `machine add` and `replace` register a machine only while no other is awaited, but for one that they replace. They wait for that, and say so.
+**Fix:** `machine add` and `replace` register a machine only while no other is awaited. They wait for that, and say so.
+If they replace the awaited one, it goes first. At first it stayed until its successor had come, which another tester showed to be the same bug.
 
 **Not chosen:** Excusing them all. Only the disks say that a machine never came, so two old disks of five could then resume by themselves.
 

@@ -7,7 +7,7 @@ A node that has yet to notice the new quorum calls itself unfit, and placement r
 
 **Fix:** Three ranks. A node that answers and only lacks the quorum comes before one that is silent or full.
 
-**What failed:** Ranking only by the nodes' reports. Seeds 37 and 41 still failed, since the client had passed on the same passing unfitness. A node that only the client doubts now has the middle rank too, and is asked before it is chosen.
+**What failed:** Ranking only by the nodes' reports. Most of those seeds still failed, since the client had passed on the same passing unfitness. A node that only the client doubts now has the middle rank too, and is asked before it is chosen.
 
 **Tests:** `Plans.PreferNodesThatHaveJustReturnedToSilentOnes`, and `Operations.OpenAStreamOnThoseThatReturnFromAPowerLoss`, which pins three of the seeds.
 

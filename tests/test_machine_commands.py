@@ -97,7 +97,7 @@ def test_a_newcomer_that_votes_beside_a_dead_node_may_lose_its_disk(cluster: Clu
     assert cluster.node(3)["etcd_voter"]
     cluster.kill(3)
     put_back(cluster, 3, None)
-    cluster.up()
+    cluster.up("--only", 3)
 
 
 def test_the_cluster_file_keeps_its_mode(cluster: Cluster) -> None:
@@ -112,3 +112,28 @@ def test_the_cluster_file_keeps_its_mode(cluster: Cluster) -> None:
 def test_a_padded_id_names_no_other_machine(cluster: Cluster) -> None:
     for padded, meant in (("010", 10), ("009", 9)):
         assert re.search(rf"node {meant}\b", cluster.run("machine", "drain", padded, check=False).stderr)
+
+
+def test_an_awaited_machine_goes_before_its_successor_is_awaited(cluster: Cluster) -> None:
+    with adding(cluster.file, 3, free_address()):
+        pass
+    words = [
+        PROGRAM,
+        "machine",
+        "replace",
+        "3",
+        "--id",
+        "4",
+        "--address",
+        free_address(),
+        "--cluster",
+        cluster.file,
+    ]
+    with subprocess.Popen(words) as command:
+        try:
+            wait_until(lambda: "id = 4\n" in cluster.file.read_text())
+            assert members(cluster) == [0, 1, 2, 4]
+            cluster.up("--only", 4)
+            assert command.wait(300) == 0
+        finally:
+            command.kill()

@@ -148,12 +148,11 @@ ClusterStatus Administration::current_status() const {
 }
 
 // Majorities excuse only one member that has yet to start, so a second would count as a failure.
-Catalog Administration::register_in_turn(const Member& member, std::optional<NodeId> replaces) const {
+Catalog Administration::register_in_turn(const Member& member) const {
   while (true) {
     const Catalog before = change(NoChange{});
     const auto ids = before.members | std::views::keys;
-    const auto other =
-        std::ranges::find_if(ids, [&](NodeId id) { return id != replaces && before.has_never_come(id); });
+    const auto other = std::ranges::find_if(ids, [&](NodeId id) { return before.has_never_come(id); });
     if (other != ids.end() && !before.members.contains(member.id)) {
       wait_for(fmt::format("node {0} to start first, or for `seamgrid machine remove {0}`", *other),
                [&] { return !change(NoChange{}).has_never_come(*other); });
@@ -177,17 +176,20 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   }
   if (replaces == member.id) throw Error("a replacement needs an id of its own");
   const Catalog before = change(NoChange{});
+  // One that never came goes first, so this may be a second run.
+  if (replaces && !before.members.contains(*replaces) && before.has_never_come(member.id)) replaces.reset();
   if (replaces && !before.members.contains(*replaces)) {
     const auto successor = before.members.find(member.id);
     if (successor == before.members.end() || successor->second.draining ||
         successor->second.address() != member.address())
-      throw Error("the cluster has no node {}", *replaces);
+      throw Error("the cluster has no node {}; `machine add` adds one that replaces none", *replaces);
     record_members(before);
     return see_off(*replaces);
   }
 
   const Member arriving = with_rack(member, replaces, before, cluster_);
-  Catalog registered = register_in_turn(arriving, replaces);
+  if (replaces && before.has_never_come(*replaces)) take_out(*std::exchange(replaces, std::nullopt));
+  Catalog registered = register_in_turn(arriving);
   if (registered.members.contains(member.id) && registered.members.at(member.id).rack != arriving.rack)
     registered = change(rack_of_machine(arriving, registered));
   try {
@@ -220,7 +222,10 @@ void Administration::drain(const DrainNode& command) const {
   // A stream that moved to a set without a live majority would stand still.
   wait_for(fmt::format("the others to be healthy enough to spare node {}", id), [&] {
     ClusterStatus now = status();
-    now.overlook_reserves();
+    // Full disks take no rounds, so they can't spare a replica that does.
+    const auto holds = [&](const auto& stream) { return stream.second.is_on(id); };
+    if (!now.nodes.contains(id) || !now.healthy(id) || std::ranges::none_of(now.catalog.streams, holds))
+      now.overlook_reserves();
     const bool will_be_refused = !now.nodes.contains(id) || now.nodes.size() <= kLeastReplicas;
     return will_be_refused || now.why_needed(id, /*is_leaving=*/true).empty();
   });

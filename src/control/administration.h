@@ -44,7 +44,7 @@ class Administration {
   Duration timeout = std::chrono::minutes(30);
 
  private:
-  Catalog register_in_turn(const Member& member, std::optional<NodeId> replaces) const;
+  Catalog register_in_turn(const Member& member) const;
   Administration(const Path& cluster_file, NodeId as_node);
 
   void drain(const DrainNode& command) const;

@@ -75,21 +75,23 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes) {
   const size_t ever = std::max(catalog.members.size() + catalog.former_members.size(), cluster.nodes.size());
   if (callers_nodes <= 2 * ever) return;
-  throw Unavailable("it knows only {} of the cluster's {} nodes; restart it with the present cluster file",
-                    ever, callers_nodes);
+  throw Unavailable(
+      "it knows only {} of the cluster's {} nodes; give it and its callers the present cluster file", ever,
+      callers_nodes);
 }
 
-// Release 0.2.0 recorded no removals, so a lower id may be a former member's.
 void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) {
-  const NodeId last = cluster.nodes.back().id;
-  if (catalog.members.lower_bound(last) != catalog.members.end() || catalog.has_removed(last)) return;
+  const auto unknown = std::ranges::find_if(cluster.nodes, [&](const Member& node) {
+    return !catalog.members.contains(node.id) && !catalog.has_removed(node.id);
+  });
+  if (unknown == cluster.nodes.end()) return;
   const size_t listed = std::ranges::count_if(
       cluster.nodes, [&](const Member& node) { return catalog.members.contains(node.id); });
   if (2 * listed > catalog.members.size()) return;
   throw Unavailable(
-      "its cluster file lacks half of the members, and has node {}, which its disk never knew; after a "
-      "restore, run `seamgrid recover`",
-      last);
+      "its cluster file lacks half of the members, and has node {}, which the catalog doesn't know; use the "
+      "present file, and after a restore run `seamgrid recover`",
+      unknown->id);
 }
 
 void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self, bool is_copy) {

@@ -15,7 +15,7 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 /// Throws `Unavailable` if a caller that knows of so many nodes must mean another cluster. A wiped node with
 /// the file from before its cluster grew can't tell that it isn't new.
 void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes);
-/// Throws `Unavailable` if the node's file has later machines in place of half of the members. Its callers
+/// Throws `Unavailable` if the node's file has other machines in place of half of the members. Its callers
 /// then mean those, and the members may be a live cluster of which this is a backup.
 void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster);
 

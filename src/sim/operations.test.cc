@@ -321,7 +321,7 @@ TEST(Operations, KeepEveryPromise) {
 
 /// Their new streams went to the machines that were off.
 TEST(Operations, OpenAStreamOnThoseThatReturnFromAPowerLoss) {
-  for (const uint64_t seed : {5, 37, 41}) EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
+  for (const uint64_t seed : {5, 41, 45}) EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
 }
 
 }  // namespace

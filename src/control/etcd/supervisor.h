@@ -192,6 +192,7 @@ class EtcdSupervisor {
   bool is_full_ = false;                      ///< See `Upkeep::kFull`.
   std::vector<RaftMember> saved_membership_;  ///< What it would restart with.
   uint64_t last_learner_ = 0;
+  uint64_t own_member_ = 0;  ///< As which it has served, unless this run has asked for another since.
 
   std::string last_problem_;
   bool halted_ = false;  ///< The node is about to start again.

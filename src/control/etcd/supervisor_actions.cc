@@ -130,6 +130,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kJoin: {
       if (host_.now() < next_start_) break;
       next_start_ = host_.now() + Policy::kStartSpacing;
+      own_member_ = 0;
       const std::vector<EtcdMember> members = etcd_.add_learner(quorum_->endpoint, self_);
       begin_start(/*from_data=*/false);
       learning_ = true;

@@ -53,7 +53,7 @@ void EtcdSupervisor::look() {
   }
   if (!quorum_ && previous && previous->endpoint.id != self_.id)
     read_quorum(previous->endpoint, &previous->head);
-  if (!quorum_) {
+  if (!quorum_ && !halted_) {
     survey();
     std::vector<Member> serving;
     for (const auto& [id, report] : *answers_) {
@@ -193,6 +193,20 @@ bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
     if (member.learner && std::exchange(last_learner_, member.id) != member.id) next_store_check_ = {};
   }
   std::ranges::sort(quorum.membership);
+  // Only a node itself adds a member at its address. So this shows a successor even while that is down.
+  const auto mine = std::ranges::find(quorum.membership, std::optional(self_.id), &RaftMember::node);
+  if (mine != quorum.membership.end() && !is_listed_elsewhere(self_, nodes_)) {
+    if (node.id == self_.id) own_member_ = mine->id;
+    if (own_member_ != 0 && own_member_ != mine->id && !mine->learner &&
+        quorum.head.founding == own.founding && own.revision != 0) {
+      server_.stop();
+      halted_ = true;
+      host_.on_twin(
+          fmt::format("another machine has joined etcd at {}, so this one has been replaced as node {}",
+                      to_string(self_.address()), self_.id));
+      return false;
+    }
+  }
   quorum_ = std::move(quorum);
   fault_.clear();
   return true;
@@ -237,6 +251,7 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   }
   if (node.id != self_.id) {  // First, or after a crash the old data would pass for the new catalog's.
     starting_ = false;
+    own_member_ = 0;
     server_.set_aside();
   }
   halted_ = !host_.adopt(*whole);
