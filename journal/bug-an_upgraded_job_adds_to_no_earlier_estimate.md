@@ -12,8 +12,10 @@ The two travel in separate fields, so a lead of 0.3.0 can add only to the old on
 **Rejected:** Failing the point, since jobs go on through an upgrade. Starting afresh under the old id, which drops runs that were shown, and gives two methods one id.
 
 **What failed:** The first version dropped an old point without runs, and then looked it up. So a job that an earlier client submitted to upgraded nodes never ended.
+A generator that only declined an earlier lead's runs stalled the point, and let that lead end the run without its successors. It now turns such a lead away while any run is split.
 
 **Test:** `tests/test_job_upgrades.py`, and `SplitDealer.KeepsTheRunsOfAnEarlierMethodApart`.
 
-**Cost:** The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
+**Cost:** If the only upgraded machines fail, and the earlier ones are a majority that ends the run, its result has only the old estimate.
+ The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
 A built-in circuit's successor hasn't the id that a new submission gets, so an extension by a new client starts once more.

@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +38,14 @@ def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluste
         shown = json.loads(cluster.run("job", "show", job, "--json", check=False).stdout or "{}")
         return {point["strong_id"]: point["splitting"]["runs"] for point in shown.get("points", [])}
 
+    def wait_for_more() -> None:
+        for _ in range(3):
+            had = sum(runs().values())
+            wait_until(partial(has_over, had + 30))
+
+    def has_over(count: int) -> bool:
+        return sum(runs().values()) > count
+
     def stored() -> Any:
         cluster.run("job", "cancel", job)
         cluster.run("job", "fetch", job, "--out", sweep.out)
@@ -47,8 +56,8 @@ def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluste
     for node in 2, 1, 0:
         cluster.kill(node)
         cluster.up("--only", node)
-    upgraded = sum(runs().values())
-    wait_until(lambda: sum(runs().values()) > upgraded + 100)
+        wait_for_more()
+    wait_for_more()
     first = stored()
     (new,) = first.keys() - {old}
     assert first[old]["split"]["runs"] >= before

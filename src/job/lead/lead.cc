@@ -91,6 +91,7 @@ void Lead::visit(NodeId node) {
   Visit visit{
       .lead = instance_, .number = contact.awaited = ++visits_, .holds = holds_, .leases = deal(node)};
   visit.has_majority = roster_.has_majority();
+  visit.split_method = kSplitMethod;
   if (errands_.awaits_nodes()) visit.sought = roster_.absent();
   contact.briefing.write(runs_, visit);
   for (auto& [tag, run] : visit.runs)

@@ -75,7 +75,8 @@ struct Visit {
   std::vector<RangeLease> leases;
   std::vector<NodeId> sought;  ///< Absent, while a run's end waits for replicas.
   bool has_majority = true;
-  SG_FIELDS(lead, number, follower, holds, runs, leases, sought, has_majority)
+  uint32_t split_method = 1;  ///< See `kSplitMethod`.
+  SG_FIELDS(lead, number, follower, holds, runs, leases, sought, has_majority, split_method)
 };
 
 struct VisitReply {
