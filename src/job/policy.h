@@ -26,8 +26,8 @@ struct JobPolicy {
   static constexpr Duration kTroubleMemory = Ms(300'000);
   /// A stream whose shot has no room is tried again well within the first. If that goes on for the second,
   /// its run fails.
-  static constexpr Duration kTellLackOfRoomFor = Ms(15'000);
-  static constexpr Duration kLongestLackOfRoom = 2 * kTellLackOfRoomFor;
+  static constexpr Duration kTellLackOfRoomFor = Ms(5000);
+  static constexpr Duration kLongestLackOfRoom = Ms(30'000) + kTellLackOfRoomFor;
 
   // `max_errors`.
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "job/policy.h"
@@ -78,6 +79,10 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
 }
 
 std::optional<std::string> why_it_never_fits(const JobCatalog& catalog, const JobRun& run) {
+  // A drained machine may be put back.
+  const auto holders =
+      static_cast<double>(std::ranges::count(catalog.members | std::views::values, false, &Member::draining));
+  const double share = catalog.share_of_streams * holders / static_cast<double>(catalog.members.size());
   for (const auto& [user, streams] : run.streams) {
     const JobCatalog::Share& limits = catalog.users.at(user);
     const auto over = [&, &user = user](uint64_t needed, const char* what, uint64_t limit) {
@@ -85,7 +90,7 @@ std::optional<std::string> why_it_never_fits(const JobCatalog& catalog, const Jo
                          needed, what, user, limit);
     };
     if (streams > limits.streams) return over(streams, "streams", limits.streams);
-    if (const uint64_t bytes = run.room.of_user(user, catalog.share_of_streams); bytes > limits.unread_bytes)
+    if (const uint64_t bytes = run.room.of_user(user, share); bytes > limits.unread_bytes)
       return over(bytes, "unread_bytes", limits.unread_bytes);
   }
   return std::nullopt;

@@ -133,5 +133,17 @@ TEST_F(Queue, ARunThatWaitsForIdleStreamsHoldsUpNoOther) {
   EXPECT_EQ(next_to_start(catalog_, 100, 1000, {{"bob", 400}}), &catalog_.jobs.at("large"));
 }
 
+TEST_F(Queue, ARunThatFitsOnceAMachineIsPutBackDoesNotFail) {
+  add("job", "ada", 1);
+  JobRun& run = catalog_.jobs["job"].runs[0];
+  run.room.users["ada"] = {.in_all = 1000};
+  for (NodeId id = 0; id < 5; ++id) catalog_.members[id].draining = id == 4;
+  catalog_.share_of_streams = 3.0 / 4;
+  catalog_.users["ada"].unread_bytes = 650;
+  EXPECT_FALSE(why_it_never_fits(catalog_, run));
+  catalog_.users["ada"].unread_bytes = 550;
+  EXPECT_TRUE(why_it_never_fits(catalog_, run));
+}
+
 }  // namespace
 }  // namespace seamgrid

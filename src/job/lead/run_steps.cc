@@ -71,9 +71,17 @@ std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCa
     // The nodes give up at twice the bound, so jobs then hold more than all of it.
     const bool is_of_jobs = roster_.held_outside_jobs()[user] <
                             std::min(catalog.users.at(user).unread_bytes, roster_.unread_room());
+    // By their plans, since an earlier client's record leaves out whole shots.
+    const auto size = [&, &user = user](const JobRun& each) {
+      const PlannedRun& planned = *runs_.at(each.tag).planned();
+      const RunRoom room =
+          planned.plan.sizes.empty() ? each.room : planned.plan.room(planned.owner, planned.plan.sizes);
+      return std::pair(room.of_user(user, 1), each.submitted_ms);
+    };
     const auto fails_first = [&, &user = user](const auto& job) {
       const JobRun& other = job.second.current();
-      return other.submitted_ms > run.submitted_ms && roster_.lacks_of_room(other.tag).contains(user);
+      return runs_.contains(other.tag) && roster_.lacks_of_room(other.tag).contains(user) &&
+             size(other) > size(run);
     };
     if (is_of_jobs && std::ranges::none_of(catalog.jobs, fails_first)) return reason;
   }
