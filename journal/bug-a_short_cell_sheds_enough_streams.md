@@ -15,6 +15,9 @@ That left three more causes:
 | `TwoCells` took up to 6 hand-overs, where 3 do | Streams whose heir had died too went to any machine, by a hash. | Each claim names a second heir. |
 | `FiveCells` needed 30 s more to settle | A machine that had been slow took 42 s to ask for its whole share. | After its first fault, and while it is calm, it takes 7 s. |
 
-**Tests:** All three have their first limits again, and run on seeds that failed.
+**Tests:** All three have their first limits again, and the first two run on seeds that failed. `TwoCells` takes three hand-overs on all of seeds 0 to 8 and 501 to 508.
+
+**What is left:** `FiveRacks` now fails on 505 alone, by one stream. That wasn't traced. On seeds 1 to 3, two tests of `FiveCells` pass their limits by up to 2% of the work, four replicas or four hand-overs.
+`tests/bugs/open/cells_even_out_their_work_on_any_seed.py` runs those.
 
 **Cost:** More replicas move: 23 for a lost rack of 25 machines in `FiveCells`, from 9. Naming heirs takes a second pass. A machine that only seems well is tried at its full share sooner, once.
