@@ -56,5 +56,18 @@ TEST(JobWaits, NotForHalfOfTheMachinesWhileTheCatalogAndItsStreamsHaveMajorities
   cluster.await(120s, "the job's end", [&] { return job.is_over(); });
 }
 
+TEST(JobWaits, ForTheMajorityIfThatOnlyCannotReachTheRest) {
+  Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0), {.nodes = 8, .replicas = 3});
+  Job job(cluster, {.unlogged = {.max_shots = 1'000'000'000}, .clocked_points = 0});
+  for (NodeId from = 0; from < 5; ++from) job.closed_ports.insert({{from, 5}, {from, 6}, {from, 7}});
+  cluster.found();
+  job.submit();
+  cluster.world.run_for(20s);
+  const uint64_t told = job.points_told[6];
+  cluster.world.run_for(20s);
+  EXPECT_EQ(job.points_told[6], told) << "the three count by themselves";
+  EXPECT_GT(job.points_told[0], 30U);
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator

@@ -75,7 +75,9 @@ void Lead::on_link(NodeId node, bool is_up) {
   if (!contacts_.contains(node)) return;
   Contact& contact = contacts_.at(node);
   if (std::exchange(contact.awaited, 0) != 0) contact.briefing.on_lost();
-  is_up ? visit(node) : roster_.on_lost(node);
+  if (!is_up) return roster_.on_lost(node);
+  roster_.on_linked(node);
+  visit(node);
 }
 
 void Lead::visit_if_due(NodeId node, Duration every) {

@@ -15,7 +15,9 @@ void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at,
     return !members_.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
   });
   majority_at_ = has_majority() ? now : std::max(majority_at_, majority_at);
-  makes_do_ = now >= majority_at_ + LeadPolicy::kAwaitMajority;
+  // One that it reaches, but that doesn't follow it, may belong to a majority that can't reach this lead.
+  makes_do_ = now >= majority_at_ + LeadPolicy::kAwaitMajority &&
+              std::ranges::all_of(absent(), [this](NodeId node) { return unlinked_.contains(node); });
 }
 
 bool Roster::is_quorum(size_t nodes) const {
@@ -26,6 +28,7 @@ Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool acce
   SG_CHECK(members_.contains(node));
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
   const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
+  on_linked(node);
   if (accepted) present_[node].accepted_at = now;
   if (present_.contains(node)) present_.at(node).report = std::move(report);
   // A count starts again when its process does.

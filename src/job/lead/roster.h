@@ -19,13 +19,17 @@ class Roster {
   void follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at, Time now);
   /// Returns the CPU seconds since that generator's last report.
   CpuGain on_report(NodeId node, GeneratorReport report, bool accepted, Time now);
-  void on_lost(NodeId node) { present_.erase(node); }
+  void on_lost(NodeId node) {
+    present_.erase(node);
+    unlinked_.insert(node);
+  }
+  void on_linked(NodeId node) { unlinked_.erase(node); }
 
   size_t size() const { return present_.size(); }
   bool has_majority() const { return size() >= majority_of(members_.size()); }
   /// A majority of all members, or while it `makes_do`, enough.
   bool is_quorum(size_t nodes) const;
-  /// Whether most members have been absent for long, though the catalog goes on.
+  /// Whether most members have been out of reach for long, though the catalog goes on.
   bool makes_do() const { return makes_do_; }
   /// See `counting_members`.
   const std::map<NodeId, Member>& members() const { return members_; }
@@ -71,6 +75,7 @@ class Roster {
   std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
+  std::set<NodeId> unlinked_;
   Time majority_at_;
   bool makes_do_ = false;
 };

@@ -186,12 +186,19 @@ void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& ca
   std::map<NodeId, Member> nodes = catalog.members;
   if (roster_.makes_do())
     std::erase_if(nodes, [&](const auto& node) { return roster_.report_of(node.first) == nullptr; });
-  errands_.start_after({.run = end.run}, [&machine = machine_, nodes, reached = roster_.reached(),
-                                          planned = run.planned(), counts = run.counts(), end] {
-    JobChange change{planned->job_id, save_result(machine, nodes, reached, *planned, counts, end)};
-    spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
-    return change;
-  });
+  errands_.start_after({.run = end.run},
+                       [&machine = machine_, all = catalog.members, nodes, reached = roster_.reached(),
+                        planned = run.planned(), counts = run.counts(), end] {
+                         JobChange change{planned->job_id};
+                         try {
+                           change.step = save_result(machine, all, reached, *planned, counts, end);
+                         } catch (const Unavailable&) {
+                           if (nodes.size() == all.size()) throw;
+                           change.step = save_result(machine, nodes, reached, *planned, counts, end);
+                         }
+                         spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
+                         return change;
+                       });
 }
 
 void RunSteps::cancel_for_revoked_users(const JobCatalog& catalog) {
