@@ -324,5 +324,10 @@ TEST(Operations, OpenAStreamOnThoseThatReturnFromAPowerLoss) {
   for (const uint64_t seed : {5, 41, 45}) EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
 }
 
+TEST(Operations, TakeNoJournalForAMixtureOfTwo) {
+  for (const uint64_t seed : {439, 1948, 4539, 4714})
+    EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator
