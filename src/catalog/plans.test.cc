@@ -70,13 +70,13 @@ class Plans : public testing::Test {
 };
 
 TEST_F(Plans, PreferNodesThatHaveJustReturnedToSilentOnes) {
-  found(7, 3);
-  context_.silent = {0, 1, 2, 3, 4};
-  context_.without_quorum = {3, 4};
-  context_.near = {{.id = 5, .down = true}};
+  found(5, 3);
+  context_.silent = {0, 1, 2};
+  context_.without_quorum = {2};
+  context_.near = {{.id = 3, .down = true}};
   create_many(20);
   for (const auto& [id, stream] : catalog_->streams)
-    EXPECT_THAT(stream.replicas, testing::Each(testing::Ge(3)));
+    EXPECT_THAT(stream.replicas, testing::Each(testing::Ge(2)));
 }
 
 TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
