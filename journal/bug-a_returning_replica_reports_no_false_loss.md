@@ -9,13 +9,11 @@ Any change to the messages moves the seeds: after 1575eb1, 212 passed, and only 
 That had happened at different times, but their answers don't say so. The only thing that then clears the stream is the source's memory of how much was committed under the replica's resumption,
 and after eight power losses the source had none for that number (`before_skip`, `is_continued_by`). A source also remembered only eight resumptions, which is how the test got there.
 
-**Not chosen:** With what it is told, the replica can't tell this from a majority that went back together. Going by an earlier resumption that both remember would help only
-if the replica had committed all its entries under that one, and does nothing for one that has been forgotten. It wasn't built: a mistake there hides a real loss.
-
 **Fix:** A replica remembers up to 128 resumptions, and goes back to eight only when it rejoins with every other replica level.
+It also goes by an earlier resumption that both remember, if it had committed all its entries under that one.
 
-**Test:** `LongAbsence.EndsInNoReportIfDisksWereLostOneAtATime`.
+**Tests:** `LongAbsence.EndsInNoReportIfDisksWereLostOneAtATime` and `UnheardResumption.EndsInNoReport`.
 
 **Cost:** Up to 18 bytes in a stream's state for each resumption that a replica misses.
 
-**Left open:** A resumption whose number never reached the others, as in seed 5268.
+**Left open:** Rounds that came under a resumption whose number never reached the others. With what it is told, the replica can't tell that from a majority that went back together. Seeds 100 to 6099 no longer meet it, but `tests/bugs/open/a_returning_replica_reports_no_false_loss.py` does.

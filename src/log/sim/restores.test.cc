@@ -1,5 +1,6 @@
 // Disks go back on every node or most, while clients stay open or another disk keeps what they lost.
 
+#include "base/setting.testing.h"
 #include "log/sim/scenario.testing.h"
 
 namespace seamgrid::roundlog::sim {
@@ -691,34 +692,65 @@ TEST_F(TwoHistories, ARunningReplicaLetsNoProducerReplaceItsAcknowledgedTail) {
 
 struct LongAbsence : Scenario {
   LongAbsence() : Scenario(5, {0, 1, 2, 3, 4}) {}
+
+  void SetUp() override {
+    for (Node& node : nodes) node.reads = false;
+    ASSERT_TRUE(append(7));
+    world.run_for(1s);
+  }
+  void expect_no_report_after_disks_are_lost_one_at_a_time() {
+    nodes[0].crash();
+    for (int power_losses = 0; power_losses < 10; ++power_losses) {
+      for (const NodeId node : {1, 2, 3, 4}) restart(node);
+      ASSERT_TRUE(reopen());
+      ASSERT_TRUE(append(7));
+      world.run_for(3s);
+    }
+    Survivor<CursorWriter> consumer(cluster, stream);
+    consumer.proposer.save({{{70, 10}, 70}}, world.now());
+    consumer.run_for(3s);
+    for (const NodeId node : {1, 2, 3}) {
+      restart_with(node, {});
+      world.run_for(5s);
+      ASSERT_FALSE(view(node).catching_up);
+    }
+    nodes[0].start();
+    world.run_for(10s);
+    for (const NodeId node : {0, 1, 2, 3, 4}) {
+      ASSERT_FALSE(view(node).catching_up);
+      ASSERT_EQ(view(node).committed, producer->writer.acknowledged());
+    }
+    EXPECT_TRUE(nodes[0].service->status().given_up.listed.empty());
+  }
 };
 
 TEST_F(LongAbsence, EndsInNoReportIfDisksWereLostOneAtATime) {
-  for (Node& node : nodes) node.reads = false;
-  ASSERT_TRUE(append(7));
-  world.run_for(1s);
-  nodes[0].crash();
-  for (int power_losses = 0; power_losses < 10; ++power_losses) {
-    for (const NodeId node : {1, 2, 3, 4}) restart(node);
-    ASSERT_TRUE(reopen());
-    ASSERT_TRUE(append(7));
-    world.run_for(3s);
+  expect_no_report_after_disks_are_lost_one_at_a_time();
+}
+
+struct UnheardResumption : LongAbsence {
+  void SetUp() override {
+    LongAbsence::SetUp();
+    for (Node& node : nodes) node.crash();
+    for (const NodeId node : {0, 1, 2}) nodes[node].start();
+    nodes[0].link_bytes_per_s = 1000;  // So it is the last to vote.
+    ASSERT_TRUE(world.run_until(60s, [&] { return nodes[0].is_whole(); }));
+    nodes[0].link_bytes_per_s = 0;
   }
-  Survivor<CursorWriter> consumer(cluster, stream);
-  consumer.proposer.save({{{70, 10}, 70}}, world.now());
-  consumer.run_for(3s);
-  for (const NodeId node : {1, 2, 3}) {
-    restart_with(node, {});
-    world.run_for(5s);
-    ASSERT_FALSE(view(node).catching_up);
+  void expect_no_report_after_power_loss() {
+    for (Node& node : nodes) node.crash();
+    world.run_for(30s);
+    expect_no_report_after_disks_are_lost_one_at_a_time();
   }
-  nodes[0].start();
-  world.run_for(10s);
-  for (const NodeId node : {0, 1, 2, 3, 4}) {
-    ASSERT_FALSE(view(node).catching_up);
-    ASSERT_EQ(view(node).committed.round, 77U);
-  }
-  EXPECT_TRUE(nodes[0].service->status().given_up.listed.empty());
+};
+
+TEST_F(UnheardResumption, EndsInNoReport) { expect_no_report_after_power_loss(); }
+
+/// A known issue: journal/bug-a_returning_replica_reports_no_false_loss.md.
+TEST_F(UnheardResumption, DISABLED_EndsInNoReportThoughRoundsCameUnderIt) {
+  ASSERT_TRUE(reopen() && append(7));
+  if (setting("CONTROL", 0) != 0) world.run_for(30s);
+  expect_no_report_after_power_loss();
 }
 
 }  // namespace

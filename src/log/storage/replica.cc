@@ -42,8 +42,15 @@ bool Replica::may_be_forsaken_by(const Summary& other) const {
 }
 
 bool Replica::is_continued_by(const Summary& other) const {
-  const auto found = other.committed_under.find(votes.resumption.value_or(0));
-  return found != other.committed_under.end() && found->second >= end();
+  const auto had_as_many = [&](uint64_t resumption) {
+    const auto found = other.committed_under.find(resumption);
+    return found != other.committed_under.end() && found->second >= end();
+  };
+  // Nobody may have heard of its last, but all its entries may be from an earlier one.
+  return had_as_many(votes.resumption.value_or(0)) ||
+         std::ranges::any_of(votes.committed_under, [&](const auto& past) {
+           return past.second >= end() && had_as_many(past.first);
+         });
 }
 
 void Replica::learn_past_of(const Summary& other) {

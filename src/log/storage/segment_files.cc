@@ -371,6 +371,7 @@ void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
 /// Room that it gave back might go to another program, so the segment goes to the room instead.
 bool SegmentFiles::move_into_reserve(const Location& next) {
   std::vector<Path> rooms;
+  rooms.reserve(kSpareFiles + kReserveFiles);
   for (int spare = 0; spare < kSpareFiles; ++spare) rooms.push_back(path_of_spare(spare));
   for (int part = 0; part < kReserveFiles; ++part) rooms.push_back(path_of_reserve(part));
   const auto room = std::ranges::find_if(rooms, [&](const Path& path) {
