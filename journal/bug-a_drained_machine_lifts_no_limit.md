@@ -10,5 +10,4 @@
 
 **Cost:** None known.
 
-With `replicas`, a node likewise holds only some of a user's models. It now adds up those of all the user's records, which takes a pass over them for each opening:
-`test_the_limit_on_models_counts_those_of_every_cell`.
+**Left open:** With `replicas`, the limit is still one for each node, judged by the node that is asked.

@@ -60,13 +60,6 @@ def test_a_drained_machine_lifts_no_limit(make_cluster) -> None:
     assert 2**19 < len(cluster.status()["streams"]) * smallest < 1.5 * 2**20
 
 
-def test_the_limit_on_models_counts_those_of_every_cell(make_cluster) -> None:
-    cluster = make_cluster(6, "--replicas", 3, "--units", 1)
-    fill_with_models(cluster, sg.Cluster(cluster.file))
-    smallest = min(file.stat().st_size for file in cluster.directory.glob("node?/models/" + 64 * "?"))
-    assert 2**19 < len(cluster.status()["streams"]) * smallest <= 2**20
-
-
 def test_idle_streams_keep_their_room(make_cluster) -> None:
     client = sg.Cluster(make_cluster(1).file)
     circuit = stim.Circuit.generated(
