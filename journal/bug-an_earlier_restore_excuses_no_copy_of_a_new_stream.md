@@ -4,8 +4,8 @@
 
 **How it showed, and why:** A restored node counted as a copy for the first new stream, however much later that came. It was paused while the others wrote that stream, and then let one of them resume from an old copy: 20 shots became 10.
 
-**Fix:** It counts so only towards the run of each peer that it met first.
+**Fix:** It counts so only towards runs of its peers that it met before it first read the catalog. At first any peer's first run would do, and another tester started that one late.
 
-**Test:** `Misgivings.NorOneOfAStreamThatWasOpenedSince`.
+**Test:** `FinishedRestore.*`.
 
 **Cost:** None known.

@@ -185,7 +185,7 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
   }
   if (std::exchange(sender.hello, hello).mine.run != hello.mine.run) {
     sender.last_reached.reset();
-    sender.runs_heard++;
+    sender.was_met_as_copy = store_.node().copied != Copied::kNo;
     if (sender.is_wanted || !hello.only_answers) greet(node, sender);
     handlers_.on_return(node);
   }

@@ -55,8 +55,8 @@ class Peers {
   Duration queueing(NodeId node) const;
   /// The least within which a lively quorum answers, or none if there is no such quorum.
   Duration queueing(const Placement& placement) const;
-  /// Whether this run has heard two of its runs.
-  bool has_restarted(NodeId node) const { return is_known(node) && peers_.at(node).runs_heard > 1; }
+  /// Whether this node began from a copy, and heard that peer's present run before it could serve.
+  bool started_beside(NodeId node) const { return is_known(node) && peers_.at(node).was_met_as_copy; }
   bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
@@ -72,7 +72,7 @@ class Peers {
     uint64_t unechoed = 0;
     uint32_t beats_without_echo = 0;
     uint32_t beats_before_last_echo = 0;
-    uint64_t runs_heard = 0;
+    bool was_met_as_copy = false;
   };
 
   Peer& meet(NodeId node);

@@ -137,8 +137,8 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
-  // A peer that has started again since they met was no part of this node's restore.
-  response.is_copy = is_copy(*replica) && !(replica->opened_at && peers_.has_restarted(from));
+  // A peer that started later was no part of this node's restore.
+  response.is_copy = is_copy(*replica) && (!replica->opened_at || peers_.started_beside(from));
   response.known_old = store_.node().known_old;
   response.found_old_at = store_.node().found_old_at;
   for (const NodeId node : replica->votes.placement.members()) {

@@ -35,7 +35,9 @@ class Misgivings : public Scenario {
     ASSERT_FALSE(producer->offer(7));
     ASSERT_TRUE(producer->reaches(State::kOpen));
     producer.reset();
+    const Platter synced = nodes[0].platter;
     for (Node& node : nodes) node.crash();
+    nodes[0].platter = synced;
     const Location batch = replay_copy(world, nodes[0].platter).replicas.at(stream).slot(7).location;
     damage(nodes[0].platter.at(batch.segment), batch.offset);
     world.run_for(100ms);
@@ -100,10 +102,16 @@ TEST_F(Misgivings, AMajorityOfCopiesResumes) {
 
 TEST_F(Misgivings, AStreamOpensWhileAMajorityOfCopiesStarts) {
   for (Node& node : nodes) node.crash();
-  put_back(0, nodes[0].platter);
-  world.run_for(100ms);
-  stream = cluster.create_stream({0, 1, 2});
-  put_back(2, nodes[2].platter);
+  for (const NodeId node : {0, 2}) {
+    nodes[node].reaches_catalog = false;
+    put_back(node, nodes[node].platter);
+  }
+  for (const NodeId node : {0, 2}) {
+    world.run_for(300ms);
+    if (node == 2) stream = cluster.create_stream({0, 1, 2});
+    nodes[node].reaches_catalog = true;
+    nodes[node].read_catalog();
+  }
   EXPECT_EQ(reopen(), 0);
 }
 
@@ -129,10 +137,18 @@ TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
   EXPECT_EQ(reopen(), 14);
 }
 
-TEST_F(Misgivings, NorOneOfAStreamThatWasOpenedSince) {
-  for (const NodeId node : {0, 1, 2}) put_back(node, nodes[node].platter);
+/// The parameter is whether node 2 has met node 0 since.
+struct FinishedRestore : Misgivings, testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Meetings, FinishedRestore, testing::Bool());
+
+TEST_P(FinishedRestore, ExcusesNoCopyOfAStreamThatWasOpenedSince) {
+  for (Node& node : nodes) node.crash();
+  world.run_for(100ms);
+  for (const NodeId node : {1, 2}) put_back(node, nodes[node].platter);
+  if (GetParam()) nodes[0].start();
   world.run_for(3s);
   world.cuts = {{0, 2}, {1, 2}, {kFirstClient, 2}};
+  nodes[0].start();
   world.run_for(1s);
   const Platter copy = nodes[0].platter;
   stream = cluster.create_stream({0, 1, 2});
