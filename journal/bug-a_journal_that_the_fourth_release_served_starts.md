@@ -4,7 +4,9 @@
 
 **How it showed, and why:** The mixture stays until its segments are freed. The upgraded node wouldn't start, and its advice would have lost all that was saved since.
 
-**Fix:** It refuses only if the last segment is a copy, so that no node has written since. Otherwise it frees those segments.
+**Fix:** It refuses only if the last stamp isn't the newest, so that no node has written since. Otherwise it frees those segments.
+
+**What failed:** Asking whether the last segment is a copy. A tester got past that with `cp -r`, and tripped it with `chmod`.
 
 **Test:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone`.
 

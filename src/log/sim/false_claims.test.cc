@@ -9,11 +9,12 @@ class FalseClaims : public Scenario {
   void tell(NodeId node, decltype(Request::body) claim) {
     nodes[node].receive(kFirstClient + 1, request(std::move(claim)));
   }
-  void expect_all_to_stay_whole() {
+  void expect_all_to_stay_whole(Round first_round = 0) {
     for (const bool restarts : {false, true}) {
       if (restarts) back_up();
       world.run_for(10s);
       for (const Node& node : nodes) EXPECT_TRUE(world.run_until(1s, [&] { return node.is_whole(); }));
+      for (const NodeId node : {0, 1, 2}) EXPECT_EQ(view(node).first_round, first_round);
     }
   }
 };
@@ -24,7 +25,6 @@ TEST_F(FalseClaims, AReleasePastTheSavedCursorDiscardsNothing) {
     for (Node& node : nodes) node.receive(kFirstClient + 1, request(Release{claim}));
   }
   expect_all_to_stay_whole();
-  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(view(node).first_round, 0);
 }
 
 struct FalseCursor : FalseClaims, testing::WithParamInterface<Progress> {};
@@ -40,7 +40,7 @@ TEST_P(FalseCursor, MakesNoNodeUnhealthy) {
       tell(node, Release{claim});
     }
   }
-  expect_all_to_stay_whole();
+  expect_all_to_stay_whole(7);
 }
 
 /// It goes back, needs rounds that it has released, or is in a shot that the log hasn't reached.

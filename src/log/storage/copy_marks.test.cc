@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -20,6 +21,11 @@ class CopyMarks : public testing::Test {
   void run(const std::string& command) const {
     std::this_thread::sleep_for(std::chrono::milliseconds(15));  // A tick of the files' clock.
     ASSERT_EQ(std::system(fmt::format("cd '{}' && {}", directory.path().string(), command).c_str()), 0);
+  }
+  bool keeps_births() const {
+    struct statx status {};
+    return statx(AT_FDCWD, segment.c_str(), 0, STATX_BTIME, &status) == 0 &&
+           (status.stx_mask & STATX_BTIME) != 0;
   }
   Provenance found() const { return read_provenance(directory.path() / "data/mark", segment); }
 
@@ -40,6 +46,9 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
       run(restore);
       EXPECT_NE(found().copied, Copied::kNo) << backup << "; " << restore;
       EXPECT_EQ(found().mark, marked);
+      if (std::string_view(restore).starts_with("rm") && keeps_births()) {
+        EXPECT_EQ(found().copied, Copied::kSurely) << backup << "; " << restore;
+      }
     }
   }
 }

@@ -91,22 +91,30 @@ TEST_F(JournalTest, AFastStreamPushesNoSlowOneOutOfMemory) {
 
 TEST_F(JournalTest, RefusesTheFilesOfTwoJournalsAndRemovesNone) {
   for (int i = 0; i < 4; ++i) append(1);
+  store.save_node();  // As each stamp does.
+  sync();
+  sim::Platter served;
   for (uint64_t run = 1; run <= 8; ++run) {  // Its segment's number may be lower or higher.
     sim::Platter mixed;
     sim::SimulatedDisk other_disk(world, mixed, [](const auto& action) { action(); });
     const ServiceOptions other_options{.run = run};
     Store other(other_options, other_disk, {[] {}, {}});
     for (int frame = 0; frame < 2; ++frame) {
+      other.node().stamp = 100;
       other.save_node();
       other.flush();
       world.run_for(100ms);
     }
     mixed.insert(platter.begin(), platter.end());
-    EXPECT_NO_THROW(sim::replay_copy(world, mixed)) << "if a node has written to it since";
-    other_disk.was_copied = Copied::kSurely;
     EXPECT_THAT([&] { replay_journal(other_disk); }, ThrowsMessage<Error>(HasSubstr("Empty the directory")));
     EXPECT_EQ(mixed.size(), 2U);
+    served = mixed;
   }
+  store.node().stamp = 200;
+  store.save_node();
+  append(1);
+  served[platter.begin()->first] = first_segment();
+  EXPECT_NO_THROW(sim::replay_copy(world, served));
 }
 
 TEST_F(JournalTest, TellsATornTailFromALostFrame) {

@@ -49,10 +49,9 @@ class Replayer {
     if (!numbers_.empty()) result_.extent.last_segment = numbers_.back();
     next_frame_ = first_live_frame();
     for (size_t at = 0; at < numbers_.size(); ++at) replay_segment(at);
-    if (mixed_at_ != 0 && !result_.extent.segments.empty()) {
-      // An earlier release may have gone on from the mixture, and what it has saved since must be kept.
-      if (disk_.provenance(result_.extent.segments.back().number).copied != Copied::kNo)
-        throw_mixed_journals();
+    if (mixed_at_ != 0) {
+      // Unless an earlier release has gone on from the mixture. Each run's stamps start from the calendar.
+      if (result_.node.stamp < newest_stamp_) throw_mixed_journals();
       damaged_.insert(mixed_at_);
     }
     allow_for_bad_blocks();
@@ -99,6 +98,8 @@ class Replayer {
     for (const Frame& frame : synced_frames(at, bytes)) {
       // One journal's frames are in order, and only a bare one comes twice.
       if (frame.number < std::exchange(last_found_, frame.number)) mixed_at_ = number;
+      if (mixed_at_ != 0)
+        for_each_record(frame, [&](const Record& record, size_t, size_t) { note_stamp(record); });
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
@@ -131,7 +132,13 @@ class Replayer {
     if (hidden != 0) last_gap_ = next_frame_ += hidden + 1;
   }
 
+  void note_stamp(const Record& record) {
+    if (const auto* node = std::get_if<NodeRecord>(&record))
+      newest_stamp_ = std::max(newest_stamp_, node->stamp);
+  }
+
   void apply(Record& record, const Location& location, JournalSegment& segment) {
+    note_stamp(record);
     if (const auto* entry = std::get_if<EntryRecord>(&record)) {
       streams_[entry->stream].add(*entry, location);
       segment.entries.emplace_back(entry->stream, entry->mark.index - 1);
@@ -224,6 +231,7 @@ class Replayer {
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;
+  uint64_t newest_stamp_ = 0;
   uint64_t mixed_at_ = 0;                      ///< The last segment that is out of order.
   uint64_t last_found_ = 0;                    ///< Needed or not.
   std::pair<uint64_t, size_t> last_frame_at_;  ///< Its segment and offset.
