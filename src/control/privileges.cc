@@ -67,8 +67,13 @@ bool hand_over(const Path& directory, const Account& account) {
   const auto give = [&](const Path& path) {
     // A needless change would make the journal look like a copy.
     struct stat status {};
-    return (lstat(path.c_str(), &status) == 0 && status.st_uid == account.user) ||
-           lchown(path.c_str(), account.user, account.group) == 0;
+    if (lstat(path.c_str(), &status) == 0 && status.st_uid == account.user) return true;
+    if (lchown(path.c_str(), account.user, account.group) != 0) return false;
+    // So would this one, unless a segment's two times stay equal.
+    if (path.extension() == ".segment" && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
+        status.st_ctim.tv_nsec == status.st_mtim.tv_nsec)
+      utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+    return true;
   };
   // Only the link that root has named is followed. Those inside may be the user's.
   return give(directory / ".") && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
