@@ -320,3 +320,59 @@ The same model read d2bb4003.
 | `a_stream_opens_while_three_of_seven_are_down` | As strict. Waiting for exactly five voters asserted the bug's cause, and the fault and checks are the same. Its control now kills only one node, which no longer matters. | Unchanged. |
 | `Stories.*` | **Looser, by accident.** They lose racks only if a majority of `kMaxVoters` is left, which went from three nodes to eight. | They go by `kUsualVoters`. |
 | `CatalogSimulation.KeepsEveryPromise` | **Narrower, by accident.** Its stories of seven nodes no longer had spare voters. | `KeepsEveryPromiseWithSpareVoters` tells those seeds with `replicas` too. |
+
+## From c8a99e1 to 214e2c2
+
+Models that wrote none of the code judged the other changes by reading. One more then read each looser test as it is at 214e2c2, and ran nothing.
+
+### Still looser or narrower
+
+| Test | Verdict |
+|---|---|
+| `test_errors_beside_pymatchings[biased]` | **Looser than it first was**, though not than at c8a99e1. `ensemble` must still beat `accurate`, and correlated PyMatching by a tenth. Only the first limit, a tenth under `accurate`, is [expected to fail](bug-ensemble_gains_a_tenth_under_biased_noise.md). That mark is strict, and is set after the other assertions, so it hides none. The other three cases have the first limit back. |
+| `JobWaits.ForDeadReplicasUnderOneLead` | New since c8a99e1, and then **loosened** (0c328053). A waiting lead may tell 41 points in 40 s, from none. A new lead would tell 51, so one is still caught. |
+| `JournalFormat.TellsFlippedBits…`, `TellsThemApartAmongQuietRoundsToo` | Rightly removed with the column sums. But it is **narrower**: no unit test tears a write of quiet rounds. |
+| The client's `SimulatedCluster` | No assertion changed. It is **narrower**, since it now sends only this release's `Welcome`. |
+| `test_the_limit_on_models_counts_those_of_every_cell` | New since c8a99e1, and **removed** when [its fix was undone](bug-a_users_models_count_in_every_cell.md). Its limit is now an expected failure in `tests/bugs/open`. |
+| `test_a_soft_stream_resumes_only_at_a_length_that_its_windows_hold` | New since c8a99e1, and then **reversed** on purpose in one case. 9,000 rounds after 3,000 must be refused, since such shots [got wrong answers](bug-a_soft_streams_long_shots_outlast_leaks_after_a_short_one.md). |
+
+### Loosened, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `test_files_without_stated_rounds_are_joined_by_their_lengths` | Three cases went from joined to refused. | They are as they were. |
+| `test_a_call_that_is_larger_than_the_room_says_that_it_was_taken` | No successor checked the `TimeoutError`. | `test_a_devices_call_that_is_larger_than_any_grant_*` has all its assertions. A producer's call must take nothing. |
+| The scripts on a compared Floquet rule, postselection and sorting | Their successors were narrower. | They are in `tests/bugs/fixed`, unchanged. |
+| `BirthMark.*`, now `CopyMarks.*` | A mark that is put back alone, an empty mark, and that a copy counts as a restore. | All are there. The last is asked only of a restore into an empty directory, since one in place no longer counts. That must still show as a copy. |
+| `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone` | The refusal needed a disk that is marked as a copy. | Its first input is refused again. |
+| `FalseClaims.AReleasePastTheSavedCursorDiscardsNothing` | The check of the first round before the restart. | It is back. |
+| `a_job_starts_promptly_beside_a_nearly_full_disk` | Any check that the full node is up. | That node must be `failing`, as one under its reserve now is. The 28 s stay. |
+| `Operations.OpenAStreamOnThoseThatReturnFromAPowerLoss` | Two more shapes of cluster gave seed 37 another story. | Seed 45 has its place. It keeps its shape, and the fix's author saw it fail before the fix. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `etcd_is_whole` | As strict. It still allows no learner or stranger, and wants an exact count. That is as before, unless seven or more nodes are undrained without `replicas`: then it is their number, up to 15. It works that out itself, and doesn't read the catalog's `most_voters`. It doesn't check that the drained ones are those left out, which `Voters.CountOnNoDrainedMachine` covers. |
+| `streams_are_spread` | As strict. It leaves out drained nodes, which take no stream. The older stories and tests of racks have no step that leaves one drained. |
+| `can_spare`, in the catalog's simulator | The same five, by another name. Where seven vote, three intact voters are no quorum, so it errs towards more faults. |
+| `Rebuild.KeepsBothSidesOfAFork…`, `CatalogSimulation.RecoveryKeeps…`, `test_a_stream_whose_id_another_history_gave_out_is_kept` | Stricter. The stream must be kept, and not just named. `test_the_rounds_of_a_missed_move_are_named` still covers naming. |
+| `Stories.*` | Stricter: no node is healed early for a job's sake. What moved to `scene.testing.cc` keeps its limits, and these stories excuse no stream. |
+| `FiveCells.EvenOut…`, `TwoCells.*`, `FiveRacks.*` | Stricter: 30 s less to settle, exactly 3 hand-overs for at most 6, and more seeds. |
+| `LateMachine.*` | Stricter. The slow link's test is enabled, so its script went. The stall has two more seeds. |
+| `LongAbsence.EndsInNoReport…` | As strict. It compares with the producer's position, and not 77. The simulator's checker fails any producer that resumes before a saved round. |
+| `Misgivings.ABadBatch…` | As strict, with the same assertions. They crash at the answer, and no longer cut the journal. So rewritten, they at first passed without the fix. Their author mended the set-up, and saw them fail. |
+| `Misgivings.AStreamOpensWhile…`, `FinishedRestore.*`, `Plans.PreferNodes…`, `test_a_device_resumes_from_the_last_note_*`, `test_ctrl_c_loses_no_flips_*`, `test_no_new_run_of_splitting_*` | New since c8a99e1. Their set-ups then changed, and they assert as much or more. |
+| `test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever` | Its bound went from 1 to 2 MiB, since its shot was 3.4 times the first. A new test has that refused at 1 MiB, and the pair is as strict. |
+| `test_a_slow_addition_writes_the_present_members` | As strict. The change meanwhile is now a removal, and a stale list still fails. |
+| `test_what_cant_be_soft_is_refused`, `test_edges_to_two_boundary_nodes_bound_the_gap` | As strict. Three refusals ended, and those inputs' results are checked instead. Noiseless results have no test with a device. |
+| `Matcher.*` | As strict. The least weight is still checked. With free edges, the hash of ties is pinned anew. |
+| `Model.RefusesEveryTruncation…`, `Lookup.*`, `NextGenerator`, `test_a_full_journal_frees_what_is_deleted`, `bad_disk.c`, and the simulators' other helpers | As strict: a version number, signatures, and added cases. |
+| `AdmissionTest.AnUnfinishedWindow…`, `test_one_that_is_refused_makes_room_*`, `test_a_node_that_lacks_a_jobs_files_*`, `test_a_row_without_observables_*`, `test_no_wrong_number_passes_*`, `test_forks.py`, `connection.test.cc` | Stricter: a lower bound, or more cases and checks. |
+| `test_bug_scripts.py`, `labs/simulator.py` | Stricter. Neither a set-up's assertion nor a missing test passes for a known issue, and fixed scripts must pass. |
+| The removed scripts on a Floquet sweep's smallest distance, rounds that follow the distance, and rows of the same seed | Their successors are as strict. |
+| The removed script `recover_keeps_two_streams_of_one_id` | `test_recover_keeps_the_streams_to_which_two_histories_gave_one_id` replaces it, and must pass. |
+
+The other scripts that moved to `tests/bugs/fixed` are unchanged.
+
+Seven fuzz corpora grew from 2,383 entries to 3,808, and 777 of the old ones went. `scripts/fuzz` keeps only inputs that add coverage. Their coverage wasn't compared for this page.
