@@ -16,7 +16,7 @@ static int read_clock(clockid_t clock, timespec* time) {
 }
 
 #define clock_gettime read_clock
-#define dlsym(library, name) static_cast<void*>(nullptr)
+#define dlsym(library, name) (static_cast<void*>(nullptr))
 #define gettid wheel_gettid
 #define closefrom wheel_closefrom
 #define sem_clockwait wheel_sem_clockwait
@@ -36,8 +36,8 @@ int main(int count, char** /*arguments*/) {
   sem_t semaphore;
   sem_init(&semaphore, 0, 1);
   const auto on_semaphore = [&](const timespec* deadline) {
-    return sem_clockwait(&semaphore, CLOCK_MONOTONIC, deadline) == 0 &&
-           sem_clockwait(&semaphore, CLOCK_MONOTONIC, deadline) != 0;
+    const bool took_it = sem_clockwait(&semaphore, CLOCK_MONOTONIC, deadline) == 0;
+    return took_it && sem_clockwait(&semaphore, CLOCK_MONOTONIC, deadline) != 0;
   };
   pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
   pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
