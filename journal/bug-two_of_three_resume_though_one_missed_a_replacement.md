@@ -11,3 +11,5 @@
 **Test:** `Members.AMajorityResumesThoughOneMissedAChange`.
 
 **Cost:** None.
+
+**Open again** since e66a348d, by which a learner removes a silent voter, even one that is not being replaced.
