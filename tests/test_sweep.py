@@ -174,8 +174,9 @@ def test_the_check_names_mistakes(tmp_path: Path, stream: dict[str, object], com
 def test_each_stage_is_printed_beside_its_floor(tmp_path: Path) -> None:
     workload = Sweep(tmp_path, {**SMALL, "rate": 2000}).workload
     words = [sys.executable, ROOT / "bench" / "stages.py", workload, "--seconds", "5", "--program", PROGRAM]
-    lines = subprocess.run(words, capture_output=True, text=True, check=True).stdout.splitlines()
-    *stages, total = ([float(word) for word in line.split()[-3:]] for line in lines[2:] if line[0] != " ")
+    output = subprocess.run(words, capture_output=True, text=True, check=True).stdout
+    lines = output.partition(" ratio\n")[2].splitlines()  # On a busy machine, a warning comes first.
+    *stages, total = ([float(word) for word in line.split()[-3:]] for line in lines if line[0] != " ")
     assert len(stages) == 4
     assert all(cost > 0 and floor > 0 for cost, floor, _ in stages)
     assert total[0] == pytest.approx(sum(cost for cost, _, _ in stages), abs=0.3)
