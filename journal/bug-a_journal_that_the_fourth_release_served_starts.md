@@ -10,4 +10,4 @@
 
 **Test:** `JournalTest.RefusesTheFilesOfTwoJournalsAndRemovesNone`.
 
-**Cost:** An earlier release's backup isn't refused over a fresh start that has more frames than it.
+**Cost:** At first it [missed a fresh start that has more frames](bug-a_backup_over_a_longer_fresh_start_is_refused.md) than the backup.

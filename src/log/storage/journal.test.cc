@@ -108,13 +108,38 @@ TEST_F(JournalTest, RefusesTheFilesOfTwoJournalsAndRemovesNone) {
     mixed.insert(platter.begin(), platter.end());
     EXPECT_THAT([&] { replay_journal(other_disk); }, ThrowsMessage<Error>(HasSubstr("Empty the directory")));
     EXPECT_EQ(mixed.size(), 2U);
-    served = mixed;
+    // A run removes a segment of which it needs no frame, so only one order can have been served.
+    if (mixed.rbegin()->first == platter.begin()->first) served = mixed;
   }
+  ASSERT_EQ(served.size(), 2U);
   store.node().stamp = 200;
   store.save_node();
   append(1);
   served[platter.begin()->first] = first_segment();
   EXPECT_NO_THROW(sim::replay_copy(world, served));
+}
+
+TEST_F(JournalTest, RefusesABackupOverAFreshStartThatRanForLonger) {
+  const auto add_run = [&](sim::Platter& files, uint64_t run, int frames, uint64_t stamp) {
+    sim::SimulatedDisk other_disk(world, files, [](const auto& action) { action(); });
+    const ServiceOptions other_options{.run = run};
+    Store other(other_options, other_disk, {[] {}, {}});
+    for (int frame = 0; frame < frames; ++frame) {
+      other.node().stamp = stamp + frame;
+      other.save_node();
+      other.flush();
+      world.run_for(100ms);
+    }
+  };
+  for (uint64_t run = 1; run <= 40; ++run) {  // The segments' numbers interleave in many ways.
+    sim::Platter backup;
+    sim::Platter mixed;
+    for (const uint64_t stamp : {100, 200}) add_run(backup, run + stamp, 3, stamp);
+    for (const uint64_t stamp : {300, 400}) add_run(mixed, run + stamp, 3 + int(run % 5), stamp);
+    mixed.merge(backup);
+    EXPECT_THAT([&] { sim::replay_copy(world, mixed); },
+                ThrowsMessage<Error>(HasSubstr("Empty the directory")));
+  }
 }
 
 TEST_F(JournalTest, TellsATornTailFromALostFrame) {

@@ -50,8 +50,8 @@ class Replayer {
     next_frame_ = first_live_frame();
     for (size_t at = 0; at < numbers_.size(); ++at) replay_segment(at);
     if (mixed_at_ != 0) {
-      // Unless an earlier release has gone on from the mixture. Each run's stamps start from the calendar.
-      if (result_.node.stamp < newest_stamp_) throw_mixed_journals();
+      // Unless an earlier release has gone on from the backup. Each run's stamps start from the calendar.
+      if (!backup_went_on_ || result_.node.stamp < newest_stamp_) throw_mixed_journals();
       damaged_.insert(mixed_at_);
     }
     allow_for_bad_blocks();
@@ -100,7 +100,10 @@ class Replayer {
       if (frame.number < std::exchange(last_found_, frame.number)) mixed_at_ = number;
       if (mixed_at_ != 0)
         for_each_record(frame, [&](const Record& record, size_t, size_t) { note_stamp(record); });
-      if (frame.number < next_frame_) continue;
+      if (frame.number < next_frame_) {
+        backup_went_on_ &= result_.extent.bare_frame && result_.extent.bare_frame->number == frame.number;
+        continue;
+      }
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
       next_frame_ = frame.number + 1;
@@ -153,6 +156,7 @@ class Replayer {
       for (JournalSegment& earlier : result_.extent.segments) earlier.renumber(drop->stream, drop->becomes);
     } else {
       result_.node = std::get<NodeRecord>(std::move(record));
+      backup_went_on_ |= result_.node.stamp < newest_stamp_ || result_.node.stamp == 0;  // 0.1.0 has none.
     }
   }
 
@@ -232,8 +236,9 @@ class Replayer {
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;
   uint64_t newest_stamp_ = 0;
-  uint64_t mixed_at_ = 0;                      ///< The last segment that is out of order.
-  uint64_t last_found_ = 0;                    ///< Needed or not.
+  uint64_t mixed_at_ = 0;        ///< The last segment that is out of order.
+  bool backup_went_on_ = false;  ///< The older journal has frames after the last that both have.
+  uint64_t last_found_ = 0;      ///< Needed or not.
   std::pair<uint64_t, size_t> last_frame_at_;  ///< Its segment and offset.
   uint64_t last_gap_ = 0;                      ///< The frame after the last that is missing, or 0.
 };
