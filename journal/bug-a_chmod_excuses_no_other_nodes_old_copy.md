@@ -6,6 +6,8 @@
 
 **Fix:** Any change makes a replica wait, but only files that were also born later count towards that majority.
 
-**Tests:** `Misgivings.FilesThatWereOnlyTouchedExcuseNoCopy` and `CopyMarks.AreNotSureOfFilesThatWereOnlyTouched`.
+**Tests:** `Misgivings.AMoveToANewDiskExcusesNoCopy` and `CopyMarks.AreNotSureOfFilesThatWereOnlyTouched`.
 
 **Cost:** A majority that is put back in place, or on a file system without birth times, waits for the other nodes or for `recover`.
+
+**Later:** That fix [went with the rule that it served](bug-a_move_to_a_new_disk_excuses_no_other_nodes_old_copy.md). Any number of copies now wait for the rest, or for `recover`.

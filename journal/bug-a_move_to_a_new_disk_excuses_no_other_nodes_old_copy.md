@@ -1,4 +1,4 @@
-# A move to a new disk excuses another node's old copy: not fixed
+# A move to a new disk excused another node's old copy
 
 **Found by:** a model that wrote none of the code, testing [the wait of copied disks](bug-an_old_copy_and_an_absent_peer_lose_no_round.md).
 
@@ -6,6 +6,10 @@
 
 **Cause:** A majority of copies is taken for a restore. The second node's files are just those of its backup, so nothing tells the two apart.
 
-**Not tried:** Making every restored majority wait for the rest, or for `recover`. That would end this, and the rules that count copies, but changes how a cluster is restored.
+**Fix:** That rule is gone, with all that served it: the count of copies, the files' birth times, and the memory of who was restored together. A copy now excuses nothing, so a false alarm costs only a wait.
+Four earlier losses had come from the same rule, and each had been met by narrowing it.
 
-**Test:** `tests/bugs/open/a_move_to_a_new_disk_excuses_no_other_nodes_old_copy.py`.
+**Tests:** The script, `Misgivings.AMoveToANewDiskExcusesNoCopy`, and `test_a_majority_of_copies_goes_on_only_by_recover`.
+Tests that need two histories now hide that their disks are copies, as a rollback of whole disks does.
+
+**Cost:** A restore that lacks a replica, or has an empty disk for one, needs `seamgrid recover --yes`. One of all the nodes still needs nothing.

@@ -6,6 +6,8 @@
 
 **Fix:** A node that began from a copy counts as one for new streams too, until one of those has a quorum of voters.
 
-**Test:** `Misgivings.AStreamOpensWhileAMajorityOfCopiesStarts`.
+**Test:** `Misgivings.SoDoesAStreamThatIsOpenedWhileTheyStart`.
 
 **Cost:** At first it [excused later copies too](bug-an_earlier_restore_excuses_no_copy_of_a_new_stream.md).
+
+**Later:** That fix [went with the rule that it served](bug-a_move_to_a_new_disk_excuses_no_other_nodes_old_copy.md). Any number of copies now wait for the rest, or for `recover`.

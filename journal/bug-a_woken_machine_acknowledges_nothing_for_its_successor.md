@@ -9,5 +9,4 @@ A client with the stale name had 20 shots acknowledged by it and one other node.
 
 **Test:** `tests/bugs/fixed/a_woken_machine_acknowledges_nothing_for_its_successor.py`. It costs nothing.
 
-**Still open:** if the old machine's node is restarted meanwhile, or had no vote in etcd. It then looks like an old disk behind a one-way cut, which must be allowed to return.
-A full cure would date each machine in the catalog, and have votes carry that date. `tests/bugs/open/a_restarted_machine_acknowledges_nothing_for_its_successor.py` shows it.
+That missed a machine whose node is restarted meanwhile, or had no vote in etcd. [A second fix](bug-a_restarted_machine_acknowledges_nothing_for_its_successor.md) covers those.

@@ -9,3 +9,5 @@
 **Test:** `FinishedRestore.*`.
 
 **Cost:** None known.
+
+**Later:** That fix [went with the rule that it served](bug-a_move_to_a_new_disk_excuses_no_other_nodes_old_copy.md). Any number of copies now wait for the rest, or for `recover`.

@@ -12,8 +12,7 @@ nothing else can holds for snapshots, but copied files aren't the same as the or
 saves that misgiving, and keeps it through restarts until it votes. It votes once enough other replicas do, or all have answered, or
 `recover` runs. It is never marked lost, so moving every directory to a new disk needs no operator.
 
-A majority of copies resumes as before. The manual describes that restore, and no promise covers what it loses. A replica counts towards that majority
-only until a quorum votes. At first it did for its whole run, and a tester used that to pass a later copy.
+At first a majority of copies resumed, as a restore. Testers got past that rule five times, and [it was deleted](bug-a_move_to_a_new_disk_excuses_no_other_nodes_old_copy.md).
 
 **Not chosen:** Inode numbers, since ext4 gives a removed file's to the next. The segments' own birth times, since `rsync` leaves unchanged files alone.
 

@@ -55,6 +55,13 @@ def put_back(cluster: Cluster, node: int, copy: Path | None) -> None:
         copy.rename(disk(cluster, node))
 
 
+def roll_back(cluster: Cluster, node: int, copy: Path | None) -> None:
+    """As a whole disk goes back: nothing shows that the files are copies."""
+    put_back(cluster, node, copy)
+    for segment in disk(cluster, node).glob("journal/*.segment"):
+        segment.touch()
+
+
 def start(cluster: Cluster, *nodes: int) -> None:
     """Starts nodes that may not come to serve."""
     for node in nodes:

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 from harness import PROGRAM, Cluster, wait_until
-from test_catalog_disks import MakeCluster, disk, put_back, start
+from test_catalog_disks import MakeCluster, disk, put_back, saved_catalog_names, start
 from test_restored_streams import append
 
 
@@ -24,6 +24,19 @@ def test_a_copy_waits_for_the_only_node_that_knows_it_is_old(cluster: Cluster) -
     start(cluster, 1)
     cluster.run("recover", "--yes")  # The catalog did resume from the copy.
     assert append(cluster, "run", 1) == 20
+
+
+def test_a_majority_of_copies_goes_on_only_by_recover(cluster: Cluster) -> None:
+    append(cluster, "run", 10)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "run") for node in (0, 1)))
+    cluster.down()
+    for node in (0, 1):
+        put_back(cluster, node, shutil.copytree(disk(cluster, node), cluster.directory / "copy"))
+    start(cluster, 0, 1)
+    wait_until(lambda: all("first start node 2" in cluster.node(node)["problem"] for node in (0, 1)))
+    assert "  run of " in cluster.run("recover", "--yes").stdout
+    assert append(cluster, "run", 1) == 10
+    assert append(cluster, "later", 1) == 0
 
 
 def test_a_backup_over_later_files_is_refused(make_cluster: MakeCluster) -> None:

@@ -10,7 +10,17 @@ import pytest
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, bring_in, kill, wait_until
-from test_catalog_disks import CIRCUIT, MakeCluster, check, disk, put_back, saved_catalog_names, start, write
+from test_catalog_disks import (
+    CIRCUIT,
+    MakeCluster,
+    check,
+    disk,
+    put_back,
+    roll_back,
+    saved_catalog_names,
+    start,
+    write,
+)
 
 
 @contextmanager
@@ -47,7 +57,7 @@ def back_up_two(cluster: Cluster) -> list[Path]:
 def restore(cluster: Cluster, copies: list[Path]) -> None:
     cluster.down()
     for node, copy in enumerate(copies):
-        put_back(cluster, node, copy)
+        roll_back(cluster, node, copy)
     start(cluster, 0, 1)
 
 

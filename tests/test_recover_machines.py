@@ -15,6 +15,7 @@ from test_catalog_disks import (
     check,
     disk,
     put_back,
+    roll_back,
     saved_catalog_names,
     start,
     write,
@@ -291,8 +292,9 @@ def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(
     check(cluster, "stream", 1)
 
 
-def test_gone_gives_the_place_to_the_new_machine_though_the_old_disks_resume(
-    make_cluster: MakeCluster,
+@pytest.mark.parametrize("resume", [True, False])
+def test_gone_gives_the_place_to_the_new_machine_whether_or_not_the_old_disks_resume(
+    make_cluster: MakeCluster, resume: bool
 ) -> None:
     cluster = make_cluster(5, "--units", 1)
     write(cluster, "stream", 1)
@@ -306,9 +308,12 @@ def test_gone_gives_the_place_to_the_new_machine_though_the_old_disks_resume(
     bring_in(cluster, 5, "replace", 0)
     cluster.down()
     for node in range(1, 6):
-        put_back(cluster, node, copies.get(node))
+        (roll_back if resume else put_back)(cluster, node, copies.get(node))
     start(cluster, 5, 1, 2, 3, 4)
-    wait_until(lambda: all(cluster.node(node)["state"] == "serving" for node in copies))
+    if resume:
+        wait_until(lambda: all(cluster.node(node)["state"] == "serving" for node in copies))
+    else:
+        wait_until(lambda: all("whole copies" in cluster.node(node)["problem"] for node in copies))
     cluster.run("recover", "--yes", "--gone", 0)
     assert [node["id"] for node in cluster.status()["nodes"]] == [1, 2, 3, 4, 5]
     check(cluster, "stream", 1)

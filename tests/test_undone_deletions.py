@@ -3,7 +3,7 @@
 import shutil
 
 from harness import Cluster, wait_until
-from test_catalog_disks import all_serve, disk, put_back, saved_catalog_names, start
+from test_catalog_disks import all_serve, disk, put_back, roll_back, saved_catalog_names, start
 from test_restored_streams import append
 
 
@@ -21,7 +21,7 @@ def test_a_deletion_after_a_recovery_takes_no_later_rounds_unnamed(cluster: Clus
     cluster.down()
 
     for node, copy in enumerate(copies):
-        put_back(cluster, node, copy)
+        roll_back(cluster, node, copy)
     start(cluster, 0, 1)
     assert append(cluster, "precious", 100) == 10
     start(cluster, 2)

@@ -39,8 +39,7 @@ bool has_copied_journal(const Path& data_dir) {
     if (file.path().extension() == ".segment") segments[file.last_write_time(none)] = file;
   }
   return !segments.empty() &&
-         roundlog::read_provenance(data_dir / "journal/mark", segments.rbegin()->second).copied !=
-             roundlog::Copied::kNo;
+         roundlog::read_provenance(data_dir / "journal/mark", segments.rbegin()->second).copied;
 }
 
 /// False if the node is to be made again.

@@ -24,16 +24,10 @@ struct Location {
 /// Puts all of a write's bytes in the disk's own buffer. It may run on any thread.
 using Fill = std::function<void(std::span<uint8_t>)>;
 
-enum class Copied : uint8_t {
-  kNo,
-  kPerhaps,  ///< Something else has changed the files, if only their modes or times.
-  kSurely,
-};
-
 /// What the files show of where they come from. A snapshot of a whole disk shows nothing.
 struct Provenance {
-  uint64_t mark = 0;  ///< From `Disk::mark_as_original`, or 0 if they have none.
-  Copied copied = Copied::kNo;
+  uint64_t mark = 0;    ///< From `Disk::mark_as_original`, or 0 if they have none.
+  bool copied = false;  ///< Something else has changed them, if only their modes or times.
 };
 
 enum class ReadFrom : uint8_t {

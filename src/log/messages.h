@@ -247,8 +247,7 @@ struct RecoveryResponse {
   std::optional<Mark> mark;
   bool known_old = false;     ///< See `DiskAge`.
   uint64_t found_old_at = 0;  ///< See `Hello`.
-  bool is_copy = false;       ///< Its files were copied, and no other replicas have confirmed them.
-  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark, known_old, found_old_at, is_copy)
+  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark, known_old, found_old_at)
 };
 
 struct Fetch {

@@ -61,7 +61,7 @@ void Placer::catalog_is_current(uint64_t revision) {
   for (const auto& [stream, placement] : std::exchange(unplaced_, {}))
     adopt(stream, placement, placement.version > revision ? Standing::kVoter : standing);
   note_all_streams_known();
-  if (std::exchange(store_.node().copied, Copied::kNo) != Copied::kNo) store_.save_node();
+  if (std::exchange(store_.node().copied, false)) store_.save_node();
 }
 
 void Placer::take_up(Replica& replica) {
@@ -129,9 +129,13 @@ void Placer::adopt(StreamId stream, const Placement& placement, Standing standin
   }
   // A recovery may bring back a stream that this disk, or the catalog that this run first read, never had.
   if (placement.version <= cluster_.recovered_until) standing = Standing::kLost;
+  const bool is_opening = standing == Standing::kVoter && placement.version == stream;
+  // Another machine may have this node's name, and its vote.
+  if (standing == Standing::kVoter && placement.members().size() > 1 && !parts_.peers.is_answered())
+    standing = Standing::kRestarted;
   Replica& replica = store_.create(stream, placement, standing, host_.label_of(stream));
   parts_.learner.note_checked(replica, cluster_.recovered_until);
-  if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host_.now();
+  if (is_opening) replica.opened_at = host_.now();
   take_up(replica);
   if (placement.version != stream) parts_.repair.request(replica);
 }

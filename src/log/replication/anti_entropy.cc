@@ -233,14 +233,6 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   watch.writer.anywhere = std::max(watch.writer.anywhere, heard);
   if (gossip.summary.standing == Standing::kVoter)
     watch.testimonies[from] = {now, heard, gossip.summary.commit.index};
-  // With a quorum of voters the restore is over, and it mustn't excuse a later copy.
-  const auto has_voted = [&](NodeId node) {
-    return node == options_.self || watch.testimonies.contains(node);
-  };
-  if (replica.resumed_as_copy && replica.votes.placement.has_quorum(has_voted)) {
-    replica.resumed_as_copy = false;
-    if (replica.opened_at) store_.end_restore();
-  }
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   const bool misses_writer =

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kBeatInterval = FailureDetector::Policy::kHeartbeat;
 constexpr Duration kLivelyWithin = FailureDetector::Policy::kLivelyWithin;
 constexpr Duration kStallOfAFullLink = 1s;
+/// Less than another machine takes to get this one's name, and to join in its place.
+constexpr Duration kAnswerLasts = 3s;
 /// A stamp is written this long before the heartbeat that should carry it.
 constexpr Duration kStampLead = 20ms;
 /// A node that writes nothing else still writes stamps, or a copy of its disk would never be seen to age.
@@ -92,7 +94,8 @@ void Peers::tick() {
   forget_strangers();
   for (auto& [node, known] : peers_) {
     if (reaches(node)) known.last_reached = now;
-    if (known.unechoed == 0 && known.stamp > known.hello.yours.count) known.unechoed = known.stamp;
+    if (known.unechoed == 0 && known.stamp > known.hello.yours.count)
+      std::tie(known.unechoed, known.unechoed_since) = std::pair(known.stamp, now);
     greet(node, known);
   }
 }
@@ -172,11 +175,13 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
   Peer& sender = peers_.at(node);
   check_disk(node, hello.yours);
   check_peers_disk(node, hello.found_old_at);
-  sender.has_checked |= hello.your_run == options_.run;
+  if (hello.your_run == options_.run && !std::exchange(sender.has_checked, true))
+    last_answered_beat_ = last_beat_;
   if (hello.yours.count < sender.unechoed) {
     sender.beats_without_echo++;
   } else if (std::exchange(sender.unechoed, 0) != 0) {
     sender.beats_before_last_echo = std::exchange(sender.beats_without_echo, 0);
+    last_answered_beat_ = std::max(last_answered_beat_, std::optional(sender.unechoed_since));
   }
   if (hello.mine.count > witnessed(node).count) {
     auto& stamps = store_.node().witnessed;
@@ -185,7 +190,6 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
   }
   if (std::exchange(sender.hello, hello).mine.run != hello.mine.run) {
     sender.last_reached.reset();
-    sender.was_met_as_copy = store_.node().copied != Copied::kNo;
     if (sender.is_wanted || !hello.only_answers) greet(node, sender);
     handlers_.on_return(node);
   }
@@ -216,6 +220,8 @@ void Peers::check_peers_disk(NodeId node, uint64_t found_old_at) {
   const uint64_t seen = witnessed(node).count;
   if (seen != 0 && seen <= found_old_at) store_.note_gone_back(node);
 }
+
+bool Peers::is_answered() const { return last_answered_beat_ > host_.now() - kAnswerLasts; }
 
 Stamp Peers::witnessed(NodeId node) const {
   const auto& stamps = store_.node().witnessed;

@@ -43,6 +43,10 @@ class Peers {
     return is_known(node) && peers_.at(node).hello.yours.count > stamp;
   }
 
+  /// Whether some peer has lately answered this very run. Peers send to a node's name, so a machine whose
+  /// name has gone to another gets no answers.
+  bool is_answered() const;
+
   NodeId self() const { return options_.self; }
   bool is_known(NodeId node) const { return peers_.contains(node); }
   const FailureDetector& detector() const { return detector_; }
@@ -55,8 +59,6 @@ class Peers {
   Duration queueing(NodeId node) const;
   /// The least within which a lively quorum answers, or none if there is no such quorum.
   Duration queueing(const Placement& placement) const;
-  /// Whether this node began from a copy, and heard that peer's present run before it could serve.
-  bool started_beside(NodeId node) const { return is_known(node) && peers_.at(node).was_met_as_copy; }
   bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
@@ -72,7 +74,7 @@ class Peers {
     uint64_t unechoed = 0;
     uint32_t beats_without_echo = 0;
     uint32_t beats_before_last_echo = 0;
-    bool was_met_as_copy = false;
+    Time unechoed_since;
   };
 
   Peer& meet(NodeId node);
@@ -99,6 +101,7 @@ class Peers {
   uint64_t stamp_frame_ = 0;  ///< Holds the latest stamp.
   Time last_stamp_;
   Time last_beat_;
+  std::optional<Time> last_answered_beat_;
   bool may_have_parted_ = true;
 };
 

@@ -23,10 +23,6 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
-bool is_copy(const Replica& replica) {
-  return replica.votes.copied == Copied::kSurely || replica.resumed_as_copy;
-}
-
 }  // namespace
 
 bool outlasts(const Summary& one, const Summary& other) {
@@ -137,8 +133,6 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
-  // A peer that started later was no part of this node's restore.
-  response.is_copy = is_copy(*replica) && (!replica->opened_at || peers_.started_beside(from));
   response.known_old = store_.node().known_old;
   response.found_old_at = store_.node().found_old_at;
   for (const NodeId node : replica->votes.placement.members()) {
@@ -178,18 +172,17 @@ Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) cons
            (unanswered != attempt.unanswered.end() && unanswered->second >= kMostUnanswered);
   };
   Tally tally;
-  const auto count = [&](const Summary& summary, bool was_copied) {
+  const auto count = [&](const Summary& summary) {
     tally.answered++;
-    tally.copies += was_copied ? 1 : 0;
     tally.voters += summary.standing == Standing::kVoter ? 1 : 0;
     tally.whole += summary.standing != Standing::kLost ? 1 : 0;
     tally.all_blank &= is_blank(summary);
   };
   for (const NodeId node : replica.votes.placement.replicas) {
     if (node == options_.self) {
-      count(replica.full_summary(), is_copy(replica));
+      count(replica.full_summary());
     } else if (const auto given = attempt.responses.find(node); given != attempt.responses.end()) {
-      count(given->second.summary, given->second.is_copy);
+      count(given->second.summary);
     } else {
       tally.rest_are_absent &= is_absent(node);
     }
@@ -226,9 +219,7 @@ bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
 }
 
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
-  const size_t replicas = replica.votes.placement.replicas.size();
-  // Whoever puts back a majority means the stream to go on from there.
-  return replica.votes.copied != Copied::kNo && found.whole < replicas && 2 * found.copies <= replicas;
+  return replica.votes.copied && found.whole < replica.votes.placement.replicas.size();
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -624,9 +615,7 @@ void Rejoin::advance(Replica& replica) {
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   votes.resumption = resumption_after(replica, attempt);
-  replica.resumed_as_copy =
-      !by_voters && is_copy(replica) && tally(replica, attempt).whole < votes.placement.replicas.size();
-  votes.copied = Copied::kNo;
+  votes.copied = false;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

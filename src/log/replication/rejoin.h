@@ -96,7 +96,6 @@ class Rejoin {
     size_t answered = 0;
     size_t whole = 0;
     size_t voters = 0;
-    size_t copies = 0;  ///< See `RecoveryResponse::is_copy`.
     bool all_blank = true;
     bool rest_are_absent = true;
   };

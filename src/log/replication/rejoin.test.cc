@@ -68,6 +68,21 @@ TEST_F(RejoinTest, AMachineThatWakesAfterItsStandInHasNoVote) {
   EXPECT_EQ(reopen(), 5U);
 }
 
+/// The others' messages for node 1 go to another machine. The parameter is whether the first one restarts.
+struct LostName : RejoinTest, testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Restarts, LostName, testing::Bool());
+
+TEST_P(LostName, LeavesAMachineNoVoteOnANewStream) {
+  world.cuts = {{0, 1}, {2, 1}};
+  if (GetParam()) restart(1);
+  world.run_for(GetParam() ? 1s : 4s);
+  nodes[2].crash();
+  stream = cluster.create_stream({0, 1, 2});
+  EXPECT_EQ(reopen(), std::nullopt);
+  world.cuts.clear();
+  EXPECT_EQ(reopen(), 0U);
+}
+
 TEST_F(RejoinTest, HearsAPeerAcrossACutLinkBeforeItVotes) {
   const Platter old = nodes[1].platter;
   cut_off_clients(2);

@@ -75,9 +75,9 @@ class Node final : public Host {
   std::function<Time()> other_traffic = [] { return Time(); };
   /// Whether it notes its stamp beside the journal, where a test that replaces `platter` leaves it be.
   bool notes_stamp = false;
-  bool hears_resumptions = true;      ///< False as in an earlier release.
-  Copied disk_is_copy = Copied::kNo;  ///< Set it while the node is down.
-  bool disk_is_full = false;          ///< From its next start.
+  bool hears_resumptions = true;  ///< False as in an earlier release.
+  bool disk_is_copy = false;      ///< Set it while the node is down.
+  bool disk_is_full = false;      ///< From its next start.
 
  private:
   struct Reader {

@@ -24,7 +24,7 @@ class SimulatedDisk final : public Disk {
             std::function<void(std::vector<Blob>)> done) override;
   Provenance provenance(uint64_t /*last_segment*/) const override { return {.copied = was_copied}; }
   void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t)>& /*on_marked*/) override {
-    was_copied = Copied::kNo;
+    was_copied = false;
   }
   void set_aside() override;
   void keep_copy() override { world_.count("journal copied aside"); }
@@ -39,7 +39,7 @@ class SimulatedDisk final : public Disk {
   Time unreadable_until;             ///< Reads fail, or give wrong bytes.
   std::optional<Location> bad_spot;  ///< Reads of it fail.
   Duration slowness{};               ///< Added to each write.
-  Copied was_copied = Copied::kNo;
+  bool was_copied = false;
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.
 

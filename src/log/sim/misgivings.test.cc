@@ -10,14 +10,14 @@ class Misgivings : public Scenario {
  protected:
   Misgivings() { EXPECT_TRUE(append(7) && levels()); }
 
-  void put_back(NodeId node, const Platter& copy, Copied shows = Copied::kSurely) {
+  void put_back(NodeId node, const Platter& copy, bool shows = true) {
     nodes[node].crash();
     nodes[node].disk_is_copy = shows;
     restart_with(node, copy);
   }
 
   /// Nodes 0 and 1 acknowledge seven more rounds. Then node 0 is put back, and only node 2 is beside it.
-  void put_back_beside_absent_peer(Copied shows = Copied::kSurely) {
+  void put_back_beside_absent_peer(bool shows = true) {
     nodes[2].crash();
     const Platter copy = nodes[0].platter;
     ASSERT_TRUE(append(7));
@@ -67,7 +67,7 @@ TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
 
 /// A known issue: journal/bug-old_disks_resume_unnoticed.md.
 TEST_F(Misgivings, DISABLED_AWholeDiskThatIsRolledBackWaitsToo) {
-  put_back_beside_absent_peer(setting("CONTROL", 0) != 0 ? Copied::kSurely : Copied::kNo);
+  put_back_beside_absent_peer(setting("CONTROL", 0) != 0);
   expect_to_wait_for_node_1();
 }
 
@@ -94,13 +94,21 @@ TEST_F(Misgivings, AnOperatorEndsTheWait) {
   EXPECT_EQ(reopen(), 7);
 }
 
-TEST_F(Misgivings, AMajorityOfCopiesResumes) {
+TEST_F(Misgivings, CopiesOfEveryDiskResume) {
   for (Node& node : nodes) node.crash();
-  for (const NodeId node : {0, 2}) put_back(node, nodes[node].platter);
+  for (const NodeId node : {0, 1, 2}) put_back(node, nodes[node].platter);
   EXPECT_EQ(reopen(), 7);
 }
 
-TEST_F(Misgivings, AStreamOpensWhileAMajorityOfCopiesStarts) {
+TEST_F(Misgivings, AMajorityOfCopiesResumesOnAnOperatorsOrder) {
+  for (Node& node : nodes) node.crash();
+  for (const NodeId node : {0, 2}) put_back(node, nodes[node].platter);
+  EXPECT_EQ(reopen(), std::nullopt);
+  accept_losses();
+  EXPECT_EQ(reopen(), 7);
+}
+
+TEST_F(Misgivings, SoDoesAStreamThatIsOpenedWhileTheyStart) {
   for (Node& node : nodes) node.crash();
   for (const NodeId node : {0, 2}) {
     nodes[node].reaches_catalog = false;
@@ -112,12 +120,16 @@ TEST_F(Misgivings, AStreamOpensWhileAMajorityOfCopiesStarts) {
     nodes[node].reaches_catalog = true;
     nodes[node].read_catalog();
   }
+  world.run_for(3s);
+  accept_losses();
   EXPECT_EQ(reopen(), 0);
 }
 
 TEST_F(Misgivings, AnEarlierRestoreExcusesNoLaterCopy) {
   for (Node& node : nodes) node.crash();
   for (const NodeId node : {1, 2}) put_back(node, nodes[node].platter);
+  world.run_for(3s);
+  accept_losses();
   ASSERT_EQ(reopen(), 7);
   nodes[0].start();
   ASSERT_TRUE(levels(5s));
@@ -163,9 +175,9 @@ TEST_P(FinishedRestore, ExcusesNoCopyOfAStreamThatWasOpenedSince) {
   EXPECT_EQ(reopen(), 14);
 }
 
-TEST_F(Misgivings, FilesThatWereOnlyTouchedExcuseNoCopy) {
+TEST_F(Misgivings, AMoveToANewDiskExcusesNoCopy) {
   nodes[2].crash();
-  nodes[2].disk_is_copy = Copied::kPerhaps;
+  nodes[2].disk_is_copy = true;
   put_back_beside_absent_peer();
   expect_to_wait_for_node_1();
 }

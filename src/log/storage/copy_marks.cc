@@ -12,7 +12,6 @@ namespace {
 using FileTime = std::pair<int64_t, uint32_t>;
 
 struct Times {
-  std::optional<FileTime> born;
   FileTime modified;
   FileTime changed;
 };
@@ -20,22 +19,16 @@ struct Times {
 struct Contents {
   uint64_t seconds = 0;
   uint64_t inverted = 0;  ///< So that a damaged mark doesn't pass for an earlier one.
-  std::optional<FileTime> born;
-  int64_t written = 0;  ///< By the file system's clock.
-  SG_FIELDS(seconds, inverted, born, written)
+  int64_t written = 0;    ///< By the file system's clock.
+  SG_FIELDS(seconds, inverted, written)
 };
 
 Times times_of(const Path& path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_CTIME, &status) != 0)
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME | STATX_CTIME, &status) != 0)
     throw_errno("can't examine " + path.string());
   const auto time = [](const statx_timestamp& stamp) { return FileTime(stamp.tv_sec, stamp.tv_nsec); };
-  return {(status.stx_mask & STATX_BTIME) != 0 ? std::optional(time(status.stx_btime)) : std::nullopt,
-          time(status.stx_mtime), time(status.stx_ctime)};
-}
-
-Copied verdict(bool is_born_later, bool has_changed) {
-  return !has_changed ? Copied::kNo : is_born_later ? Copied::kSurely : Copied::kPerhaps;
+  return {time(status.stx_mtime), time(status.stx_ctime)};
 }
 
 }  // namespace
@@ -45,8 +38,7 @@ uint64_t write_mark(const Path& path, uint64_t after) {
   const uint64_t seconds = std::max<uint64_t>(std::max(time(nullptr), kLead) - kLead, after + 1);
   const Path fresh = path.string() + ".new";
   const Fd file = open_file(fresh, O_WRONLY | O_CREAT | O_TRUNC, 0600);
-  const Times begun = times_of(fresh);
-  write_all(file, pack(Contents{seconds, ~seconds, begun.born, begun.changed.first}), fresh);
+  write_all(file, pack(Contents{seconds, ~seconds, times_of(fresh).changed.first}), fresh);
   const timespec times[] = {{0, UTIME_OMIT}, {static_cast<time_t>(seconds), 0}};
   if (futimens(file.get(), times) != 0 || fsync(file.get()) != 0 || rename(fresh.c_str(), path.c_str()) != 0)
     throw_errno("can't write " + path.string());
@@ -56,14 +48,14 @@ uint64_t write_mark(const Path& path, uint64_t after) {
 
 Provenance read_provenance(const Path& mark, const Path& last_segment) {
   const Times segment = times_of(last_segment);
-  const Copied with_times = verdict(segment.born > segment.modified, segment.changed != segment.modified);
+  const bool with_times = segment.changed != segment.modified;
   try {
-    const auto [seconds, inverted, born, written] = unpack<Contents>(read_file(mark, 64));
+    const auto [seconds, inverted, written] = unpack<Contents>(read_file(mark, 64));
     if (seconds != ~inverted) return {.copied = with_times};
     const Times found = times_of(mark);
     const bool has_changed = std::cmp_not_equal(found.modified.first, seconds) ||
                              (found.changed > segment.modified && found.changed.first > written + 1);
-    return {seconds, std::max(with_times, verdict(born && found.born > born, has_changed))};
+    return {seconds, with_times || has_changed};
   } catch (const Error&) {
     return {.copied = with_times};
   }

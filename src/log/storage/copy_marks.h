@@ -2,9 +2,7 @@
 
 // How a node knows that its files were copied. A copy either keeps their times of modification, or doesn't.
 // If it does, the last segment has changed since it was modified. If not, the mark has another time than it
-// holds.
-// One that leaves that segment alone changes the mark after it. Only a later birth tells any of them from a
-// `chmod` or a `touch`.
+// holds. One that leaves that segment alone changes the mark after it. A `chmod` or a `touch` looks the same.
 
 #include "log/disk.h"
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
-#include <sys/stat.h>
 
 #include <thread>
 
@@ -22,11 +21,6 @@ class CopyMarks : public testing::Test {
     std::this_thread::sleep_for(std::chrono::milliseconds(15));  // A tick of the files' clock.
     ASSERT_EQ(std::system(fmt::format("cd '{}' && {}", directory.path().string(), command).c_str()), 0);
   }
-  bool keeps_births() const {
-    struct statx status {};
-    return statx(AT_FDCWD, segment.c_str(), 0, STATX_BTIME, &status) == 0 &&
-           (status.stx_mask & STATX_BTIME) != 0;
-  }
   Provenance found() const { return read_provenance(directory.path() / "data/mark", segment); }
 
   const TemporaryDirectory directory;
@@ -42,13 +36,10 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
       start_node();
       run(backup);
       write_frame();
-      EXPECT_EQ(found().copied, Copied::kNo);
+      EXPECT_FALSE(found().copied);
       run(restore);
-      EXPECT_NE(found().copied, Copied::kNo) << backup << "; " << restore;
+      EXPECT_TRUE(found().copied) << backup << "; " << restore;
       EXPECT_EQ(found().mark, marked);
-      if (std::string_view(restore).starts_with("rm") && keeps_births()) {
-        EXPECT_EQ(found().copied, Copied::kSurely) << backup << "; " << restore;
-      }
     }
   }
 }
@@ -56,11 +47,11 @@ TEST_F(CopyMarks, ShowEveryWayOfPuttingACopyBack) {
 TEST_F(CopyMarks, ShowACopyOfFilesThatWereNeverMarked) {
   start_node();
   run(": > data/mark");
-  EXPECT_EQ(found().copied, Copied::kNo);
+  EXPECT_FALSE(found().copied);
   run("rm data/mark");
-  EXPECT_EQ(found().copied, Copied::kNo);
+  EXPECT_FALSE(found().copied);
   run("mv data copy && cp -a copy data");
-  EXPECT_NE(found().copied, Copied::kNo);
+  EXPECT_TRUE(found().copied);
 }
 
 TEST_F(CopyMarks, ShowABackupOfWhichOnlyTheMarkHadToBePutBack) {
@@ -68,9 +59,9 @@ TEST_F(CopyMarks, ShowABackupOfWhichOnlyTheMarkHadToBePutBack) {
     start_node();
     run("cp -a data copy && sleep 2");
     write_mark(directory.path() / "data/mark", marked);
-    EXPECT_EQ(found().copied, Copied::kNo);
+    EXPECT_FALSE(found().copied);
     run(restore);
-    EXPECT_NE(found().copied, Copied::kNo) << restore;
+    EXPECT_TRUE(found().copied) << restore;
   }
 }
 
@@ -78,17 +69,17 @@ TEST_F(CopyMarks, AreNotSureOfFilesThatWereOnlyTouched) {
   for (const char* const change : {"chmod -R u+r data", "touch data/*"}) {
     start_node();
     run(change);
-    EXPECT_EQ(found().copied, Copied::kPerhaps) << change;
+    EXPECT_TRUE(found().copied) << change;
   }
 }
 
 TEST_F(CopyMarks, TakeNeitherAMoveNorTheNodesOwnLinkForACopy) {
   start_node();
   run("mv data moved && mv moved data");
-  EXPECT_EQ(found().copied, Copied::kNo);
+  EXPECT_FALSE(found().copied);
   run("ln data/segment aside");
   own_change(open_file(segment, O_RDONLY));
-  EXPECT_EQ(found().copied, Copied::kNo);
+  EXPECT_FALSE(found().copied);
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ struct NodeRecord {
   uint64_t found_old_at = 0;  ///< See `Hello`.
   std::vector<Doubt> doubts;  ///< No more than `GivenUp::kMostListed`.
   /// See `Provenance`. It lasts until every stream in the catalog has a state.
-  Copied copied = Copied::kNo;
+  bool copied = false;
   uint64_t marked = 0;  ///< By the last `Disk::mark_as_original`.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
             known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts, copied, marked)

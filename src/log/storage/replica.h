@@ -48,7 +48,7 @@ struct Votes {
   /// Set while `released` may be another history's. Only the rounds before this are discarded meanwhile.
   std::optional<Round> kept_from;
   /// A copy may be of any age. It lasts until the replica has won back its vote.
-  Copied copied = Copied::kNo;
+  bool copied = false;
   // The `resumption` at the last opening by a producer, and by a consumer, that this replica took part in.
   uint64_t opened_under = 0;
   uint64_t claimed_under = 0;
@@ -108,7 +108,6 @@ class Replica {
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;
-  bool resumed_as_copy = false;  ///< In this run, with a majority of such.
   /// An operator has let its peers go on from old disks, and its log hasn't been seen to be theirs since.
   bool awaits_outcome = false;
   /// The latest resumption of which a peer has told, and the log's end when it first did.

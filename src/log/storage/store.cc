@@ -19,12 +19,11 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   const Provenance files =
       journal_.last_written_segment() != 0 ? disk.provenance(journal_.last_written_segment()) : Provenance{};
   if (files.mark != 0 && files.mark < node_.marked) throw_mixed_journals();
-  if (files.copied != Copied::kNo || files.mark < node_.marked) {
+  if (files.copied || files.mark < node_.marked) {
     spdlog::info(
         "the journal's files are copies, so its streams wait until their other replicas can confirm them");
-    node_.copied = std::max({node_.copied, files.copied, Copied::kPerhaps});
+    node_.copied = true;
   }
-  const bool is_copy = node_.copied != Copied::kNo;
   for (auto& [id, replica] : replicas_) {
     index_.emplace(id, &replica);
     held_bytes_ += replica.cost_from(replica.first());
@@ -32,8 +31,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       cache({id, index, replica.slot(index).entry().cost()});
     }
     replica.last_frame = journal_.synced_frame();
-    replica.votes.copied = std::max(replica.votes.copied, node_.copied);
-    if (replica.standing == Standing::kLost || is_copy) save_state(replica);
+    replica.votes.copied |= node_.copied;
+    if (replica.standing == Standing::kLost || node_.copied) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
@@ -48,10 +47,9 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     }
     distrust();
   }
-  may_be_restoring_ = node_.copied == Copied::kSurely;
-  if (is_copy) save_node();
-  journal_.when_synced(is_copy ? journal_.open_frame() : 0, [this,
-                                                             last = std::max(files.mark, node_.marked)] {
+  if (node_.copied) save_node();
+  journal_.when_synced(node_.copied ? journal_.open_frame() : 0, [this,
+                                                                  last = std::max(files.mark, node_.marked)] {
     disk_.mark_as_original(last, [this](uint64_t mark) { node_.marked = mark; });  // The next stamp saves it.
   });
 }
@@ -70,7 +68,6 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
   if (standing != Standing::kVoter) replica.votes.copied = node_.copied;
-  replica.resumed_as_copy = may_be_restoring_ && standing == Standing::kVoter && placement.version == stream;
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);

@@ -95,9 +95,6 @@ class Store {
   /// The same without its payload, which stays where it is. Save the state before retiring that segment.
   void leave_behind(Replica& replica, Index index);
 
-  /// A stream that is newer than this run has a quorum of voters.
-  void end_restore() { may_be_restoring_ = false; }
-
   NodeRecord& node() { return node_; }
   void save_node() { journal_.add(node_); }
 
@@ -158,8 +155,6 @@ class Store {
   std::deque<Cached> cached_;
   size_t cached_bytes_ = 0;
   Aside aside_ = Aside::kNothing;  ///< Of this run.
-  /// This run began from a copy. Peers that did too may take a new stream for one that they have forgotten.
-  bool may_be_restoring_ = false;
   uint64_t last_vote_frame_;
   uint64_t held_bytes_ = 0;
   uint64_t rounds_saved_ = 0;

@@ -15,7 +15,7 @@ for _ in range(2):  # The history that will be dropped. Its clients only open.
 lab.write("other", 1, 1)
 time.sleep(2)
 lab.stop(*range(5))
-lab.put_back(*range(4))
+lab.roll_back(*range(4))
 lab.start(*range(4))
 assert lab.serve()
 open_both = lambda cluster: (cluster.open_producer("s", model(1)), cluster.open_consumer("s"))

@@ -24,7 +24,7 @@ lab.start(0, 1, 2)
 begin()
 lab.stop(0, 1, 2)
 if not CONTROL:
-    lab.put_back(0, 1)
+    lab.roll_back(0, 1)
 lab.start(0, 1)
 begin()
 for turn in range(10):  # This history is the longer one.

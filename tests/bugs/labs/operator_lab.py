@@ -153,6 +153,13 @@ class Lab:
         for n in nodes:
             subprocess.run(["cp", "-a", TMP / f"copy{n}", TMP / f"node{n}"], check=True)
 
+    def roll_back(self, *nodes):
+        """As whole disks go back: nothing shows that the files are copies."""
+        self.put_back(*nodes)
+        for n in nodes:
+            for segment in TMP.glob(f"node{n}/journal/*.segment"):
+                segment.touch()
+
     def end_of(self, name, tag):
         """The shot from which a new producer goes on, or None if it can't open the stream."""
         try:

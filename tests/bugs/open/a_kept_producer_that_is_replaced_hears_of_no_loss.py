@@ -14,7 +14,7 @@ for _ in range(0 if CONTROL else 5):
 lab.write("other", 1, 1)
 time.sleep(2)
 lab.stop(0, 1, 2)
-lab.put_back(0, 1)
+lab.roll_back(0, 1)
 lab.start(0, 1)
 producer = seamgrid.Cluster(lab.file).open_producer("s", model(1))
 producer.append_shots(rows(1, 4, 8))
