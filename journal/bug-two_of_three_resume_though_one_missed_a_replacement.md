@@ -12,4 +12,14 @@
 
 **Cost:** None.
 
-**Open again** since e66a348d, by which a learner removes a silent voter, even one that is not being replaced.
+## It came back
+
+From e66a348d on, a learner removed any silent voter before it became the fourth, so the absent node had no vote when it returned. That rule is gone, and [its own bug](bug-a_newcomer_that_starts_again_stops_no_catalog.md) has another fix.
+
+**Why no test saw it:** The script wasn't in CI. The test above and `Operations.KeepEveryPromise` asked the cluster who its voters were, and then brought back enough of those. So they excused the very mistake.
+Both now require that the absent node keeps its vote unless there is a spare, and the first failed on the old rule. The script is in `tests/bugs/fixed`.
+
+**The same mistake elsewhere:** A learner that took 4 s to start, or whose etcd ended once, also blamed a silent voter. Of three voters it now removes one only after 20 s, or 4 s of failed starts (`MembershipRules.ASlowOrUnluckyFourth*`).
+
+**Still open:** A node that is frozen, and not off, loses its vote, since no etcd can start while a voter takes connections and never answers. So does one of five, to the sixth machine. It counts again once it has met a quorum.
+`tests/bugs/open/a_majority_resumes_though_one_lost_its_vote.py` shows the second.

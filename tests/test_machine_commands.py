@@ -89,15 +89,16 @@ def test_two_additions_that_wait_leave_room_for_a_failure(cluster: Cluster) -> N
             second.kill()
 
 
-def test_a_newcomer_that_votes_beside_a_dead_node_may_lose_its_disk(cluster: Cluster) -> None:
+def test_a_newcomer_beside_a_dead_node_may_lose_its_disk(cluster: Cluster) -> None:
     cluster.kill(2)
     with adding(cluster.file, 3, free_address()):
         pass
     cluster.up("--only", 3)
-    assert cluster.node(3)["etcd_voter"]
     cluster.kill(3)
     put_back(cluster, 3, None)
     cluster.up("--only", 3)
+    cluster.up("--only", 2)
+    wait_until(lambda: all(node["etcd_voter"] for node in cluster.status()["nodes"]))
 
 
 def test_the_cluster_file_keeps_its_mode(cluster: Cluster) -> None:

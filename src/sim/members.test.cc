@@ -64,6 +64,8 @@ TEST(Members, AMajorityResumesThoughOneMissedAChange) {
     for (NodeId change = 0; change < cluster.options.nodes / 2; change++)
       cluster.add_machine(cluster.any_but(absent));
     const size_t without_vote = 1 - std::ranges::count(voters_of(cluster), absent);
+    // Only a sixth machine is a spare, which takes a silent voter's place.
+    require(without_vote == 0 || cluster.options.nodes == kUsualVoters, "node {} has lost its vote", absent);
     cluster.lose_all_power();
     std::set<NodeId> back{absent, cluster.nodes().back()};
     while (back.size() < majority_of(cluster.options.nodes) + without_vote)
@@ -72,6 +74,23 @@ TEST(Members, AMajorityResumesThoughOneMissedAChange) {
     for (Client& client : cluster.clients) client.start();
     cluster.change(LimitUser{.name = "ada", .streams = 9});
     cluster.await_progress();
+  });
+}
+
+TEST(Members, ADeadOnesSuccessorMayFailUntilItHasTakenOver) {
+  for_seeds(4, [](uint64_t seed) {
+    LoadedCluster cluster(seed, {});
+    cluster.server(2).lose_power();
+    const NodeId successor = cluster.register_machine();
+    cluster.server(successor).start();
+    cluster.await(90s, "the successor", [&] { return cluster.problem_of(successor).empty(); });
+    if (seed % 2 == 0) cluster.move_streams(AdmitNode{successor, 2});
+    cluster.world.run_for(30s);
+    cluster.server(successor).lose_power();
+    cluster.change(LimitUser{.name = "ada", .streams = 9});
+    cluster.await_progress();
+    for (const NodeId id : {NodeId{2}, successor}) cluster.server(id).start();
+    cluster.await(90s, "all four to vote", [&] { return etcd_is_whole(cluster); });
   });
 }
 

@@ -162,8 +162,10 @@ class OperatorsStory : public Scene {
 
   void replace() {
     const std::vector<NodeId> nodes = shuffled(at_work());
+    bool must_keep_vote = false;
     if (world_.chance(0.6)) {
       const bool is_other = world_.chance(0.5);
+      must_keep_vote = is_other && cluster.nodes().size() < kUsualVoters;  // The newcomer is no spare.
       world_.count(is_other ? "replacement missed" : "dead machine replaced");
       cluster.server(nodes[is_other ? 1 : 0]).lose_power();
     }
@@ -171,6 +173,10 @@ class OperatorsStory : public Scene {
     cluster.add_machine(nodes[0], cluster.file.node(world_.chance(0.7) ? nodes[0] : any_of(nodes)).rack);
     await_calm();
     await_progress("after a replacement");
+    if (must_keep_vote) {
+      cluster.await(kProgressLimit, "the absent node to have kept its vote",
+                    [&] { return std::ranges::count(voters_of(cluster), nodes[1]) != 0; });
+    }
   }
 
   /// A stream's new replicas lose their majority at any moment of a move, while its old ones keep theirs.

@@ -24,6 +24,13 @@ size_t voters(const Observation& seen) {
   return std::ranges::count(*seen.membership, false, &RaftMember::learner);
 }
 
+/// A voter whose machine has left fills no place. Removing it may take its successor's vote.
+bool has_free_place(const Observation& seen) {
+  const size_t staying = std::ranges::count_if(
+      *seen.membership, [](const RaftMember& member) { return !member.learner && member.node; });
+  return staying < wanted_voters(seen) && voters(seen) < seen.most_voters;
+}
+
 bool answers(const Observation& seen, const RaftMember& member) {
   return member.node && seen.answers.contains(*member.node);
 }
@@ -47,6 +54,9 @@ size_t others_serving(const Observation& seen, const RaftMember& leaving) {
 bool can_spare(const Observation& seen, const RaftMember& leaving) {
   return leaving.learner || others_serving(seen, leaving) >= majority_of(voters(seen) - 1);
 }
+
+/// Two voters outlast no failure, so one of three isn't removed merely because a learner is slow or unlucky.
+bool removal_is_last_resort(const Observation& seen) { return voters(seen) == kLeastReplicas; }
 
 template <class Predicate>
 size_t count_answers(const Observation& seen, Predicate predicate) {
@@ -79,6 +89,19 @@ size_t spares_before(const Observation& seen, NodeId self) {
   std::ranges::stable_sort(order, {}, [&](NodeId node) { return seen.topology.added_by(node, voting); });
   return std::count_if(order.begin(), std::ranges::find(order, self),
                        [&](NodeId node) { return could_join(seen, node); });
+}
+
+/// Beside a dead voter, a fourth would raise the quorum until it needed the new one, and four outlast no
+/// failure that three don't. So the last place stays free while either machine is on its way in or out.
+/// Otherwise it is taken, since no live voter could leave without it.
+bool should_leave_place_free(const Observation& seen, NodeId self) {
+  const std::vector<NodeId> voting = voting_nodes(*seen.membership);
+  if (voting.size() != voters(seen) || voting.size() + 1 != wanted_voters(seen)) return false;
+  std::vector<NodeId> silent = voting;
+  std::erase_if(silent, [&](NodeId node) { return seen.answers.contains(node); });
+  const auto is_draining = [&](NodeId node) { return seen.draining.contains(node); };
+  return !silent.empty() && voting.size() - silent.size() < majority_of(voting.size() + 1) &&
+         (is_draining(self) || std::ranges::all_of(silent, is_draining));
 }
 
 bool can_vote(const EtcdReport& node) { return node.running || (node.has_data && !node.data_unusable); }
@@ -306,7 +329,7 @@ bool MembershipRules::is_abandoned(const Observation& seen, const RaftMember& me
 MembershipAction MembershipRules::as_learner(const Observation& seen, const RaftMember& own) {
   const bool unblocked =
       blocked_by_ && std::ranges::count(*seen.membership, *blocked_by_, &RaftMember::id) == 0;
-  const bool has_room = voters(seen) < wanted_voters(seen);
+  const bool has_room = has_free_place(seen);
   const auto displaced = voters(seen) == wanted_voters(seen)
                              ? voter_displaced_by(self_, *seen.membership, seen.topology)
                              : std::nullopt;
@@ -315,33 +338,21 @@ MembershipAction MembershipRules::as_learner(const Observation& seen, const Raft
     return {Kind::kStop};
   }
   if (seen.store == StoreCheck::kSound) {
-    if (has_room) return take_free_place(seen, own);
+    if (has_room) return {Kind::kPromote, own.id};
     // Only now, so that a spare which can't join costs no voter. One that is missing goes first.
     return others_serving(seen, *displaced) + 1 == voters(seen)
                ? MembershipAction{.kind = Kind::kPromote, .member = own.id, .displaced = displaced->id}
                : MembershipAction{Kind::kWait};
   }
+  const Duration patience = removal_is_last_resort(seen) ? kUselessAfter : kBlockedAfter;
   for (const RaftMember& member : *seen.membership) {
-    if (!member.learner && std::min(idle_for(seen, own), idle_for(seen, member)) >= kBlockedAfter &&
+    if (!member.learner && std::min(idle_for(seen, own), idle_for(seen, member)) >= patience &&
         can_spare(seen, member)) {
       blocked_by_ = member.id;
       return {Kind::kRemove, member.id};
     }
   }
   return {Kind::kWait};
-}
-
-// Beside a dead voter, one more would raise the quorum until it needed this node, which may be a new machine
-// that is yet to be set up right.
-MembershipAction MembershipRules::take_free_place(const Observation& seen, const RaftMember& own) const {
-  if (others_serving(seen, own) < majority_of(voters(seen) + 1)) {
-    for (const RaftMember& member : *seen.membership) {
-      if (answers(seen, member) || !can_spare(seen, member)) continue;
-      if (idle_for(seen, member) < kQuorumLostAfter) return {Kind::kWait};
-      return {.kind = Kind::kPromote, .member = own.id, .displaced = member.id};
-    }
-  }
-  return {Kind::kPromote, own.id};
 }
 
 MembershipAction MembershipRules::as_spare(const Observation& seen) {
@@ -362,12 +373,15 @@ MembershipAction MembershipRules::as_spare(const Observation& seen) {
     ++spreadings_;
     return {Kind::kJoin};
   }
+  if (should_leave_place_free(seen, self_))
+    return refusal_of_version(seen, self_).value_or(MembershipAction{Kind::kNone});
   // A starting etcd takes the membership from the first voter that answers, and ends if that is out of date.
+  const bool has_tried =
+      failing_since_ && (!removal_is_last_resort(seen) || seen.now - *failing_since_ >= kBlockedAfter);
   for (const RaftMember& member : *seen.membership) {
     // One that has yet to hear of this node refuses to report to it.
     const bool may_run = !answers(seen, member) || seen.answers.at(*member.node).running;
-    if (own.failed_starts != 0 && may_run && idle_for(seen, member) >= kBlockedAfter &&
-        can_spare(seen, member)) {
+    if (has_tried && may_run && idle_for(seen, member) >= kBlockedAfter && can_spare(seen, member)) {
       return {Kind::kRemove, member.id};
     }
   }
@@ -400,8 +414,9 @@ void MembershipRules::track_members(const Observation& seen) {
   }
   if (seen.answers.at(self_).serving) idle_memberships_ = 0;
   idle_since_ = std::move(idle_since);
-  const bool is_short =
-      seen.membership && voters(seen) == seen.membership->size() && voters(seen) < wanted_voters(seen);
+  const bool has_failed = seen.answers.at(self_).failed_starts != 0;
+  failing_since_ = has_failed ? std::optional(failing_since_.value_or(seen.now)) : std::nullopt;
+  const bool is_short = seen.membership && voters(seen) == seen.membership->size() && has_free_place(seen);
   short_since_ = is_short ? std::optional(short_since_.value_or(seen.now)) : std::nullopt;
 
   if (seen.now - std::exchange(last_look_, seen.now) > kViewLifetime) could_spread_since_.reset();

@@ -36,6 +36,7 @@ struct Observation {
   bool awaits_newcomer =
       false;  ///< One of `nodes` is silent, and as far as anyone knows has only been registered.
   size_t most_voters = kUsualVoters;
+  std::set<NodeId> draining;  ///< Those of `nodes` that are yet to be admitted, or may be about to leave.
 };
 
 /// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.
@@ -88,7 +89,6 @@ class MembershipRules : public MembershipPolicy {
   MembershipAction as_stopped_member(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_voter(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_learner(const Observation& seen, const RaftMember& own);
-  MembershipAction take_free_place(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_spare(const Observation& seen);
   bool is_abandoned(const Observation& seen, const RaftMember& member) const;
   bool should_spread(const Observation& seen) const;
@@ -103,6 +103,8 @@ class MembershipRules : public MembershipPolicy {
   /// promotion or a start of our own etcd starts the count again.
   std::map<RaftMember, Time> idle_since_;
   bool was_running_ = false;
+  /// Since when each start of our own etcd has failed.
+  std::optional<Time> failing_since_;
   /// How many members this node has lost after they had long been idle, since it last served.
   uint32_t idle_memberships_ = 0;
   /// Since when a voter has been wanted, and no learner on the way.

@@ -77,6 +77,23 @@ TEST(MembershipRules, AFounderThatNobodyJoinedMakesWay) {
   EXPECT_EQ(after(0s, 0, seen).kind, Kind::kStop);
 }
 
+TEST(MembershipRules, ASlowOrUnluckyFourthCostsNoSilentVoterItsPlace) {
+  Observation seen = cluster_of(4, {{1, kServing}, {2, kServing}, {3, kElecting}},
+                                {{voter(0), voter(1), voter(2), learner(3)}});
+  EXPECT_EQ(after(30s, 3, seen), (MembershipAction{Kind::kPromote, 103}));
+  seen.store = StoreCheck::kPending;
+  EXPECT_EQ(after(15s, 3, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(30s, 3, seen), (MembershipAction{Kind::kRemove, 100}));
+
+  seen.membership = {{voter(0), voter(1), voter(2)}};
+  seen.answers[3] = {};
+  MembershipRules rules(3);
+  rules.decide(seen);
+  seen.now += 30s;
+  seen.answers[3].failed_starts = 1;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kJoin);
+}
+
 TEST(MembershipRules, AnIntactMemberRestartsOnceAMajorityHasComparedItsDisk) {
   Observation seen =
       cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});

@@ -226,7 +226,10 @@ MembershipAction EtcdSupervisor::decide() {
                    .strangers = strangers_,
                    .topology = topology(),
                    .most_voters = most_voters_};
-  for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
+  for (const auto& [id, node] : nodes_) {
+    seen.nodes.insert(id);
+    if (node.draining) seen.draining.insert(id);
+  }
   for (const auto& [id, report] : *answers_) {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
   }
