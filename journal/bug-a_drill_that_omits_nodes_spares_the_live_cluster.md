@@ -33,3 +33,4 @@ The scripts are `a_drill_spares_a_live_cluster_that_was_silent.py` and `a_drill_
 **Why the last can't be fixed:** One idea was that a copy joins live members only on a flag. But such a file names the live nodes, so commands reach those without the copy, whether it runs or not.
 Nothing in a request says that it was meant for a drill. The flag would also keep every restored minority from rejoining by itself. `tests/bugs/open/a_drill_with_the_live_file_spares_the_live_cluster.py` shows it.
 Nor is the live cluster safe from a drill's `recover --gone`, which takes the operator's word that those machines have left.
+A second reader checked this. The script's two files are equal byte for byte, so its steps are exactly those of an operator who restores one node and then means to delete a stream.

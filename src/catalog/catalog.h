@@ -214,9 +214,11 @@ struct Catalog {
   std::vector<RevokedMachine> used_certificates;
   /// So many nodes vote, if there are enough. It is another number only from cluster version 5 on.
   uint64_t most_voters = kUsualVoters;
+  /// It was founded at cluster version 5 or later. Release 0.2.0 noted no removals.
+  bool has_all_former_members = false;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
             identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations,
-            former_members, used_certificates, most_voters)
+            former_members, used_certificates, most_voters, has_all_former_members)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }

@@ -43,14 +43,15 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.deferred_revocations,
           catalog.former_members,
           catalog.used_certificates,
-          catalog.most_voters};
+          catalog.most_voters,
+          catalog.has_all_former_members};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
            catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines, catalog.last_command,
            catalog.deferred_revocations, catalog.former_members, catalog.used_certificates,
-           catalog.most_voters) = fields();
+           catalog.most_voters, catalog.has_all_former_members) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

@@ -21,9 +21,10 @@ struct ClusterMetadata {
   std::vector<NodeId> former_members;
   std::vector<RevokedMachine> used_certificates;
   uint64_t most_voters = kUsualVoters;
+  bool has_all_former_members = false;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
             revoked_machines, last_command, deferred_revocations, former_members, used_certificates,
-            most_voters)
+            most_voters, has_all_former_members)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);

@@ -50,7 +50,10 @@ std::string CatalogKeys::of(const Tombstone& tombstone) const {
 
 EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, ClusterVersion version,
                                       uint64_t most_voters) const {
-  const ClusterMetadata first{.founding = random_name(), .version = version, .most_voters = most_voters};
+  const ClusterMetadata first{.founding = random_name(),
+                              .version = version,
+                              .most_voters = most_voters,
+                              .has_all_former_members = version >= ClusterVersion::k5};
   EtcdTransaction transaction;
   transaction.writes.push_back({metadata(), write_record(first, version)});
   for (auto [id, member] : members) {

@@ -74,7 +74,7 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 
 void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes) {
   const size_t ever = std::max(catalog.members.size() + catalog.former_members.size(), cluster.nodes.size());
-  if (callers_nodes <= 2 * ever) return;
+  if ((catalog.revision != 0 && !catalog.has_all_former_members) || callers_nodes <= 2 * ever) return;
   throw Unavailable(
       "it knows only {} of the cluster's {} nodes; give it and its callers the present cluster file", ever,
       callers_nodes);
