@@ -12,5 +12,4 @@ A grant takes a stream or a user at most 32 MiB past its bound, and never the no
 
 **Cost:** A round trip for each call of a worker with `when_full="raise"`. A producer's call past that limit is refused even if a reader would have made room.
 
-**Left open:** A device learns its call's size by converting it, which can't be undone. If it gets no grant and nobody reads, it still raises `TimeoutError`, which says that the call was taken:
-`tests/bugs/open/a_devices_huge_call_can_be_repeated.py`. So does any call whose grant a restart or a full node ends, or whose nodes aren't upgraded.
+**Left:** Devices were [fixed later](bug-a_devices_huge_call_can_be_repeated.md). A call whose grant a restart or a full node ends, or whose nodes aren't upgraded, can still raise `TimeoutError`, which says that it was taken.

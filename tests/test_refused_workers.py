@@ -1,12 +1,14 @@
 """`multiprocessing` workers whose streams are full."""
 
 import signal
+import subprocess
 import textwrap
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, release
 from test_python_clients import run_script
 
 START = """
@@ -56,8 +58,19 @@ def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
     assert returned == saved != "0"
 
 
-def test_a_devices_call_that_is_larger_than_any_grant_says_that_it_was_taken(run: Run) -> None:
-    said = run("""
+@pytest.fixture
+def run_without_grants(tmp_path: Path) -> Iterator[Run]:
+    cluster, program = Cluster(tmp_path), release("c689fd7a") / "build/seamgrid"
+    try:
+        subprocess.run([program, "up", "--dir", tmp_path, "--nodes", "1", "--units", "1"], check=True)
+        cluster.run("user", "limit", "default", "--unread_mib", 1)
+        yield lambda script: run_script(START + textwrap.dedent(script), cluster.file).stdout
+    finally:
+        cluster.destroy()
+
+
+def test_a_call_to_nodes_without_grants_says_that_it_was_taken(run_without_grants: Run) -> None:
+    said = run_without_grants("""
         def work():
             device = cluster.open_device("own", wide, when_full="raise", soft_readout=True)
             append = lambda: device.append_measurements(bits, flip_probabilities=chances)
@@ -90,6 +103,76 @@ def test_a_call_that_can_never_have_room_takes_nothing(run: Run) -> None:
         print(in_a_worker(work), saved())
     """)
     assert said == f"{-signal.SIGTERM} 600000\n"
+
+
+def test_a_devices_refused_call_leaves_its_shot_as_it_was(run: Run) -> None:
+    said = run("""
+        def work():
+            device = cluster.open_device("own", wide, when_full="raise", soft_readout=True)
+            device.append_measurements(bits[0, :777], flip_probabilities=chances[0, :777], sweep_bits=[1])
+            with pytest.raises(sg.Error, match="Append less at once"):
+                device.append_measurements(np.ones(chances.size, bool), flip_probabilities=chances.ravel())
+            assert device.position == (0, 777)
+            device.end_shot(bits[0, 777:], flip_probabilities=chances[0, 777:])
+            alone = sg.Device(wide, soft_readout=True)
+            alone.end_shot(bits[0], flip_probabilities=chances[0], sweep_bits=[1])
+            got, wanted = device.read(), alone.read()
+            assert got.completes_shot and got.observables == wanted.observables
+            assert len(got.edges) > 5 and np.array_equal(got.edges, wanted.edges)
+
+        wide = stim.Circuit.generated(
+            "repetition_code:memory", distance=501, rounds=3, before_measure_flip_probability=0.01)
+        wide.insert(len(wide) - 503, stim.Circuit("CX sweep[0] 2"))
+        bits = wide.compile_sampler(seed=1).sample(1)
+        chances = np.random.default_rng(1).random((6000, wide.num_measurements), np.float32) / 4
+        print(in_a_worker(work), *cluster.open_device("own", wide, soft_readout=True).position)
+    """)
+    assert said == "0 1 0\n"
+
+
+def test_asking_for_room_changes_no_outcome_of_a_program(run: Run) -> None:
+    said = run("""
+        def outcomes(end):
+            for row in shots[:30]:
+                for k, name in enumerate(["start", "idle", "idle", "end"]):
+                    end.append(name, row[12 * k :][: blocks[name].num_measurements])
+            end.close()
+            return [(each.outcomes, each.edges.tolist()) for each in end], end.outcome(0)
+
+        def work():
+            assert outcomes(cluster.open_program("own", program, when_full="raise")) == wanted
+
+        one = stim.Circuit("X_ERROR(0.01) 0 1 2 \\n MZZ(0.01) 0 1 1 2 \\n"
+                           "DETECTOR rec[-2] rec[-4] \\n DETECTOR rec[-1] rec[-3]")
+        blocks = dict(start=stim.Circuit("MZZ 0 1 1 2") + one, idle=one * 5,
+                      end=one + stim.Circuit("M 0 \\n OBSERVABLE_INCLUDE(0) rec[-1]"))
+        program = sg.Program(blocks, after=dict(start=["idle"], idle=["idle", "end"]))
+        wanted = outcomes(program.open())
+        print(in_a_worker(work), len(wanted[0]))
+    """)
+    assert said == "0 60\n"
+
+
+@pytest.mark.parametrize("is_device", [False, True])
+def test_a_worker_hears_that_its_shot_cannot_fit_and_seals_it(run: Run, is_device: bool) -> None:
+    said = run(f"""
+        def work():
+            long = stim.Circuit.generated("repetition_code:memory", distance=49, rounds=30,
+                before_round_data_depolarization=0.01, before_measure_flip_probability=0.01)
+            end = (cluster.open_device if {is_device} else cluster.open_producer)(
+                "own", long, when_full="raise", core=0, rounds_per_shot=1_000_000)
+            with pytest.raises(sg.Error, match="the shot can't be finished"):
+                while True:
+                    before = end.position
+                    with suppress(sg.BacklogFull):
+                        (end.append_measurements if {is_device} else end.append)(shots[:10_000])
+            assert end.position == before
+            end.seal()
+            assert end.position.shot == 1
+
+        print(in_a_worker(work))
+    """)
+    assert said == "0\n"
 
 
 @pytest.mark.parametrize("size", [10_000, 200_000])

@@ -3,8 +3,18 @@
 #include "decode/kernel.h"
 
 namespace seamgrid {
+namespace {
 
 using std::chrono::milliseconds;
+
+[[noreturn]] void throw_shot_lacks_room(std::string_view title, const roundlog::Refused& refusal) {
+  throw ShotLacksRoom(
+      "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
+      "seal the shot and use shorter shots or windows",
+      title, refusal.bound);
+}
+
+}  // namespace
 
 ProducerHandle::ProducerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                                std::shared_ptr<const Model> model)
@@ -61,11 +71,7 @@ const ProducerHandle::Status& ProducerHandle::status_for_appending() {
   }
   if (is_hopeless(status)) {
     hopeless_cost_ = taken_cost_;
-    throw ShotLacksRoom(
-        "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
-        "seal the "
-        "shot and use shorter shots or windows",
-        title(), status.refusal->bound);
+    throw_shot_lacks_room(title(), *status.refusal);
   }
   return status;
 }
@@ -258,13 +264,17 @@ std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>
   }
   request.room = wire::RoomWanted{};  // The grants of a minority would keep others from theirs.
   ask_replicas(thread_, replicas, request, 1, client_->options().check_interrupt);
-  if (refusals[0].is_hopeless) {
+  const roundlog::Refused& mildest = *std::ranges::min_element(refusals, {}, &roundlog::Refused::is_hopeless);
+  if (!mildest.is_hopeless) return Refusal{first, mildest.bound, milliseconds(mildest.retry_after_ms)};
+  if (mildest.retry_after_ms == 0) {  // It is too large by itself, whatever the stream holds.
     throw Error(
         "{}: this call's {} bytes can't be saved all or nothing, since they pass the {}. Append less at "
         "once, or wait when full",
-        title(), cost, refusals[0].bound);
+        title(), cost, mildest.bound);
   }
-  return Refusal{first, refusals[0].bound, milliseconds(refusals[0].retry_after_ms)};
+  const Lock lock(mutex_);
+  abandoned_ |= status().settled_cost == taken_cost_;  // Nor would rounds fit that a seal adds.
+  throw_shot_lacks_room(title(), mildest);
 }
 
 std::optional<Refusal> ProducerHandle::flush_unless_stuck() {

@@ -181,6 +181,14 @@ void CircuitConverter::forget_from(Round /*end*/) {
   forget_shot();
 }
 
+std::function<void()> CircuitConverter::checkpoint() {
+  return [this, before = std::tuple(tape_.trimmed(), converted_, sweep_bits_, parities_),
+          restore_chances = soft_ ? soft_->checkpoint(tape_.held()) : nullptr]() mutable {
+    std::tie(tape_, converted_, sweep_bits_, parities_) = std::move(before);
+    if (restore_chances) restore_chances();
+  };
+}
+
 Bytes CircuitConverter::state() const {
   return pack(State{steps_.fingerprint(), converted_, tape_.recent(), sweep_bits_, parities_,
                     soft_ ? soft_->recent() : std::vector<uint32_t>()});

@@ -28,6 +28,7 @@ class CircuitConverter final : public Converter {
   Bytes state() const override;
   void check_is_own(ByteView state, const Extent& last) const override;
   void restore(ByteView state, const Extent& last) override;
+  std::function<void()> checkpoint() override;
   void give_held_rounds(Outbox& outbox) override;
   void forget_from(Round end) override;
 

@@ -110,11 +110,8 @@ class ClusterLine final : public Line {
            consumer_->flush(deadline - Clock::now());
   }
   bool flush_cursor(Duration timeout) override { return consumer_->flush(timeout); }
-  void reserve_room(const std::deque<RoundBatch>& batches) override {
-    try {
-      producer_->reserve_room(batches);
-    } catch (const Error&) {  // A reader may yet make room for them, one by one.
-    }
+  std::optional<Refusal> reserve_room(const std::deque<RoundBatch>& batches) override {
+    return producer_->reserve_room(batches);
   }
   std::optional<Refusal> flush_unless_stuck() override { return producer_->flush_unless_stuck(); }
   void before_saving(const std::function<void()>& hand_over) override { producer_->before_saving(hand_over); }

@@ -153,6 +153,17 @@ Core::~Core() {
   send_or_report();
 }
 
+std::deque<RoundBatch> Core::rehearse(const std::function<void(Outbox&)>& convert_into) {
+  const std::unique_lock lock = lock_writer();
+  const struct Undo {
+    std::function<void()> go_back;
+    ~Undo() { go_back(); }
+  } undo{converter_->checkpoint()};
+  Outbox draft(*outbox_);
+  convert_into(draft);
+  return draft.gather();
+}
+
 void Core::send_or_report() {
   const std::lock_guard lock(writing_);
   if (is_dropping_) return;
@@ -358,10 +369,6 @@ bool DeviceStream::flush(Duration timeout) {
 bool DeviceStream::flush_cursor(Duration timeout) { return core_->line_->flush_cursor(timeout); }
 
 std::optional<Refusal> DeviceStream::flush_unless_stuck() {
-  std::unique_lock lock = core_->lock_writer();
-  const std::deque<RoundBatch> batches = core_->outbox_->gather();
-  lock.unlock();
-  core_->line_->reserve_room(batches);
   core_->send();
   return core_->line_->flush_unless_stuck();
 }

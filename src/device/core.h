@@ -47,10 +47,16 @@ class Core {
   std::optional<Refusal> append(const std::optional<DevicePosition>& at, Duration timeout,
                                 const Convert& convert) {
     if (std::optional<Refusal> refusal = line_->wait_for_room(timeout)) return refusal;
+    const auto convert_into = [&](Outbox& outbox) {
+      if (is_closed_) throw Error("the device is closed, and takes no more measurements");
+      if (at) check_position(*at);
+      convert(static_cast<Own&>(*converter_), outbox);
+    };
+    if (refuses_ahead_ && line_->saves()) {
+      if (std::optional<Refusal> refusal = line_->reserve_room(rehearse(convert_into))) return refusal;
+    }
     const std::unique_lock lock = lock_writer();
-    if (is_closed_) throw Error("the device is closed, and takes no more measurements");
-    if (at) check_position(*at);
-    convert(static_cast<Own&>(*converter_), *outbox_);
+    convert_into(*outbox_);
     if (!refuses_ahead_) outbox_->send_if_due();
     return std::nullopt;
   }
@@ -82,6 +88,8 @@ class Core {
   std::unique_ptr<Line> open_line(const Model& model, const DeviceOptions& options,
                                   const Converter& converter, const Interpreter& interpreter);
   void resume(const Past& past);
+  /// The batches that would be unsent after that conversion. Nothing changes.
+  std::deque<RoundBatch> rehearse(const std::function<void(Outbox&)>& convert_into);
   void on_readable();
   /// Says on standard error what can't be sent, unless it has said just that before.
   void send_or_report();

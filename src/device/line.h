@@ -46,8 +46,7 @@ class Line {
   virtual void confirm(const Cursor& /*cursor*/) {}
   virtual bool flush(Duration /*timeout*/) { return true; }
   virtual bool flush_cursor(Duration /*timeout*/) { return true; }
-  /// Their measurements are taken already, so it can only try.
-  virtual void reserve_room(const std::deque<RoundBatch>& /*batches*/) {}
+  virtual std::optional<Refusal> reserve_room(const std::deque<RoundBatch>& /*batches*/) { return {}; }
   virtual std::optional<Refusal> flush_unless_stuck() { return {}; }
   virtual void before_saving(const std::function<void()>& /*hand_over*/) {}
   virtual void save() {}

@@ -30,6 +30,18 @@ Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, uin
   rewind();
 }
 
+Outbox::Outbox(const Outbox& other)
+    : line_(other.line_),
+      converter_(other.converter_),
+      windowing_(other.windowing_),
+      next_(other.next_),
+      open_(other.open_),
+      rounds_(other.rounds_),
+      note_(other.note_),
+      noted_words_(other.noted_words_),
+      unsent_(other.unsent_),
+      ends_(other.ends_) {}
+
 void Outbox::rewind() {
   const std::optional<Extent> last = line_.last();
   next_ = last ? last->end() : Position{};

@@ -27,6 +27,8 @@ class Converter {
   virtual void check_is_own(ByteView state, const Extent& last) const = 0;
   /// Likewise, and if it is malformed.
   virtual void restore(ByteView state, const Extent& last) = 0;
+  /// Calling the result, once, takes back all that was appended meanwhile.
+  virtual std::function<void()> checkpoint() = 0;
   /// Whether a note that has no fingerprint is of this program, if its state tells.
   virtual std::optional<bool> wrote(const Note& /*note*/) const { return std::nullopt; }
   /// Of the batch with this note. Throws `Error` if that is malformed.
@@ -47,6 +49,8 @@ class Outbox {
   /// `readings` are those of the stream's rounds that no update has covered.
   Outbox(Line& line, Converter& converter, const Windowing& windowing, uint64_t fingerprint,
          std::deque<Reading> readings);
+  /// A draft, which gathers what that one would. It must send nothing.
+  explicit Outbox(const Outbox& other);
 
   /// Goes on from the line's last batch, and forgets all that came after it.
   void rewind();

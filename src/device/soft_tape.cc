@@ -51,6 +51,15 @@ std::span<const uint32_t> SoftTape::take_round(std::span<const uint32_t> defects
   return {items, next};
 }
 
+std::function<void()> SoftTape::checkpoint(uint64_t held) {
+  const size_t lookback = readout_.lookback();
+  const float* const cursor = chances_.data() + cursor_;
+  return
+      [this, before = std::tuple(std::vector(cursor - lookback, cursor + held), lookback, known_)]() mutable {
+        std::tie(chances_, cursor_, known_) = std::move(before);
+      };
+}
+
 std::vector<uint32_t> SoftTape::recent() const {
   std::vector<uint32_t> bits;
   for (size_t at = cursor_ - std::min<int64_t>(readout_.lookback(), known_); at < cursor_; at++)

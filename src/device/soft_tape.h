@@ -27,6 +27,8 @@ class SoftTape {
   std::vector<uint32_t> recent() const;
   /// Throws `Error` if they are malformed.
   void restore(std::span<const uint32_t> recent);
+  /// As in `Converter`, while so many are held.
+  std::function<void()> checkpoint(uint64_t held);
 
  private:
   SoftReadout readout_;

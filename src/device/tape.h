@@ -32,6 +32,8 @@ class Tape {
   bool latest(uint32_t back) const { return (bytes_[(end_ - back) / 8] >> (end_ - back) % 8 & 1) != 0; }
   /// The lookback and so many of the held measurements, packed.
   Bytes recent(uint64_t held = 0) const;
+  /// A copy without the room that earlier pieces took.
+  Tape trimmed() const { return Tape(lookback_, recent(held()), held()); }
 
  private:
   uint32_t lookback_;

@@ -198,8 +198,7 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
   const uint64_t most =
       std::max<uint64_t>(kMaxBatchBytes, std::min(bound + kTrustedBytes / 2, limits_.node.unread_bytes / 2));
   if (bytes > most) return BoundReached{fmt::format("unread_bytes of one call ({})", most), {}, true};
-  if (const std::optional<BoundReached> reached = judge(id, bytes))
-    return BoundReached{reached->bound, reached->retry_after};
+  if (std::optional<BoundReached> reached = judge(id, bytes)) return reached;
   uint64_t of_user = 0;
   uint64_t of_node = 0;
   for (const auto& [other, its_bytes] : granted) {

@@ -174,6 +174,12 @@ void ProgramConverter::forget_shot() {
   next_slot_.reset();
 }
 
+std::function<void()> ProgramConverter::checkpoint() {
+  return [this, before = std::tuple(tape_.trimmed(), shot_, noted_until_, next_slot_)]() mutable {
+    std::tie(tape_, shot_, noted_until_, next_slot_) = std::move(before);
+  };
+}
+
 Bytes ProgramConverter::state() const {
   return pack(State{program_->fingerprint,
                     shot_.taken,

@@ -30,6 +30,7 @@ class ProgramConverter final : public Converter {
   Bytes state() const override;
   void check_is_own(ByteView state, const Extent& last) const override;
   void restore(ByteView state, const Extent& last) override;
+  std::function<void()> checkpoint() override;
   std::optional<bool> wrote(const Note& note) const override;
   Unnoted unnoted(const Note& note) const override;
   void recall(const Reading& reading) override;
