@@ -9,7 +9,7 @@ At first it took longer shots too, and a tester showed that those then differed 
 
 **Test:** The script, and `test_a_soft_stream_resumes_only_at_a_length_that_its_windows_hold`.
 
-**Cost:** Such a device answers at its shot's end, and reserves room for two shots. At d=15 and 10,000 rounds that is 53 MB, so the default limit holds 40 of a user's.
+**Cost:** Such a device answers at its shot's end. At first it also [reserved room for two shots](bug-sixty_soft_devices_of_long_shots_open.md).
 
 **Left open:** Endless and longer shots. The parity of a leaked check is known only when its leak ends, and decides the correction where it began.
 So no decoder with a bounded delay outlasts every leak. `tests/bugs/open/endless_soft_shots_outlast_long_leaks.py` shows it.

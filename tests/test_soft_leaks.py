@@ -1,6 +1,7 @@
 """A check that stays leaked is a free path in time."""
 
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -8,6 +9,7 @@ import pymatching
 import pytest
 import stim
 
+import harness
 from seamgrid import Cluster, Decoder, Device, Error
 from soft_readout import noisy_memory
 from test_soft_circuits import with_readout
@@ -68,6 +70,22 @@ def test_a_soft_stream_resumes_only_at_a_length_that_its_windows_hold(cluster_fi
             assert device.position == (shot + 1, 0)
     with pytest.raises(Error, match="another model"):
         client.open_device(name, circuit, soft_readout=True, rounds_per_shot=9000)
+
+
+def test_long_soft_shots_are_finished_past_their_reserve(
+    make_cluster: Callable[..., harness.Cluster],
+) -> None:
+    nodes, circuit, rounds = make_cluster(1, "--units", 1), noisy_memory(7, 0.001, 0.003, 20), 15_000
+    nodes.run("user", "limit", "default", "--unread_mib", 6)
+    client, draw = Cluster(nodes.file), np.random.default_rng(1)
+    devices = [
+        client.open_device(f"q{n}", circuit, soft_readout=True, rounds_per_shot=rounds) for n in range(5)
+    ]
+    for size in [48 * 100] * (rounds // 100) + [49]:
+        for device in devices:
+            device.append_measurements(np.zeros(size, bool), flip_probabilities=draw.random(size) / 10)
+            device.flush(120)
+    assert all(device.read(120).completes_shot for device in devices)
 
 
 def test_a_dead_ancilla_costs_no_distance() -> None:

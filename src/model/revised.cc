@@ -21,13 +21,18 @@ RevisedTraits traits_of(const Model& model) {
   return model.version() == kRevisedVersion ? header_of(model).revised : RevisedTraits{};
 }
 
+// The buffers then add half to the work of the usual cores, and a core that was chosen short stays so.
+constexpr uint32_t kWantedCore = 4 * kLongestLeak;
+constexpr uint32_t kMostCores = 16;
+
+uint32_t undoubled_cores(uint32_t narrow_core) {
+  return std::clamp(kWantedCore / narrow_core, 1U, kMostCores);
+}
+
 void widen(const Model& model, uint32_t doublings, ModelHeader& header) {
-  // The buffers then add half to the work of the usual cores, and a core that was chosen short stays so.
-  constexpr uint32_t kWantedCore = 4 * kLongestLeak;
-  constexpr uint32_t kMostCores = 16;
   const auto [core, buffer] = header.windowing;
   if (core == 0) return;
-  uint32_t cores = std::clamp(kWantedCore / core, 1U, kMostCores);
+  uint32_t cores = undoubled_cores(core);
   if (kMostCores * core >= kWantedCore) {
     constexpr uint32_t kMostDetectors = 1 << 22;  // Their shifts take about 12 MiB.
     const uint32_t in_round = model.kind(model.source_length() / 2, model.source_length()).detectors;
@@ -61,6 +66,13 @@ Windowing narrow_windowing(const Model& model) {
   const uint32_t cores = traits_of(model).narrow_cores;
   const Windowing& own = model.windowing();
   return cores == 0 ? own : Windowing{own.core / cores, own.buffer - kLongestLeak};
+}
+
+Windowing undoubled_windowing(const Model& model) {
+  const Windowing& own = model.windowing();
+  if (traits_of(model).narrow_cores == 0) return own;
+  const uint32_t narrow = narrow_windowing(model).core;
+  return {std::min(own.core, narrow * undoubled_cores(narrow)), own.buffer};
 }
 
 void check_revised(const Model& model) {

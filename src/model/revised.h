@@ -28,6 +28,8 @@ Model revised(const Model& model, ShiftEffects effects = {});
 bool shifts_offers(const Model& model);
 /// The windows for rounds without shifts. Unless the model's were widened, they are just those.
 Windowing narrow_windowing(const Model& model);
+/// The windows that it would have without doublings.
+Windowing undoubled_windowing(const Model& model);
 /// Throws `Error` unless the model's header is one that `revised` can give.
 void check_revised(const Model& model);
 

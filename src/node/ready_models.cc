@@ -21,7 +21,7 @@ constexpr size_t kMostUnusedModels = 256;
 ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
   const Model& model = prepared->model();
   const Round rounds = window_rounds(model);
-  const uint64_t bytes = coded_bytes(model, rounds);
+  const uint64_t bytes = reserved_window_bytes(model);
   return {model, std::move(prepared), rounds, bytes};
 }
 

@@ -2,11 +2,21 @@
 
 #include <algorithm>
 
-namespace seamgrid {
+#include "model/revised.h"
 
-Round window_rounds(const Model& model) {
-  const Windowing& windowing = model.windowing();
+namespace seamgrid {
+namespace {
+
+Round rounds_in(const Windowing& windowing, const Model& model) {
   return windowing.core == 0 ? model.source_length() : windowing.core + 2 * windowing.buffer;
+}
+
+}  // namespace
+
+Round window_rounds(const Model& model) { return rounds_in(model.windowing(), model); }
+
+uint64_t reserved_window_bytes(const Model& model) {
+  return coded_bytes(model, rounds_in(undoubled_windowing(model), model));
 }
 
 uint64_t coded_bytes(const Model& model, Round rounds) {
