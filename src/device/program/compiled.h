@@ -5,8 +5,6 @@
 
 namespace seamgrid::device {
 
-constexpr uint32_t kMaxProgramObservables = 256;
-
 /// All that a program's runs look up. Immutable.
 struct CompiledProgram {
   /// Throws `Error` if the blocks can't be a program.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "circuit/channels.h"
+#include "device/program/rival_choice.h"
 
 namespace seamgrid::device {
 namespace {
@@ -79,15 +80,15 @@ class CauseFinder {
       for (const AlikeCauses& each : all) {
         if (all.size() > 1 && each.likeliest.bits != BlockBits{}) rivals.emplace(edge, each.likeliest);
       }
-      causes_[edge++] = choose_among(all);
+      causes_[edge] = choose_among(all);
+      note_options(edge++, all);
     }
-    const std::vector<Split> splits = find_splits_with_remainders();
-    if (splits.empty()) return;
-    tracer_ = fresh_tracer();
-    trace();
+    // Stim may split an error into known edges and a *remainder*, which no Pauli gives alone.
+    const std::vector<Split> splits = watch_splits([&](uint32_t edge) { return causes_[edge].chance < 0; });
     // One error's remainder may be another's known piece.
     while (std::ranges::count_if(splits, [&](const Split& split) { return explain_remainder(split); }) != 0)
       continue;
+    choose_for_splits();
   }
 
   /// By use, as in `Effects`.
@@ -98,6 +99,7 @@ class CauseFinder {
   struct Split {
     Parities detectors;
     std::span<const uint32_t> edges;
+    double chance;
   };
 
   circuit::BackTracer fresh_tracer() const { return {cover_.qubits, detectors_ + kMaxBlockBits, 0}; }
@@ -138,24 +140,97 @@ class CauseFinder {
     return found;
   }
 
-  /// Stim may split an error into known edges and a *remainder*, which no Pauli gives alone. This makes the
-  /// next trace watch such errors and their pieces.
-  std::vector<Split> find_splits_with_remainders() {
-    const auto lacks_cause = [&](uint32_t edge) { return causes_[edge].chance < 0; };
+  /// The errors that have such a piece. It traces again, watching them and their pieces.
+  std::vector<Split> watch_splits(const std::function<bool(uint32_t)>& is_wanted) {
     const uint32_t first = graph_.first_edge[first_detector_];
     const uint32_t end = graph_.first_edge[first_detector_ + detectors_];
     std::vector<Split> splits;
-    if (std::ranges::none_of(std::views::iota(first, end), lacks_cause)) return splits;
+    if (std::ranges::none_of(std::views::iota(first, end), is_wanted)) return splits;
     for (const Mechanism& error : errors_.all) {
       const auto edges = std::span(graph_.edge_of_piece).subspan(error.first_piece, error.piece_count);
       if (std::ranges::any_of(edges, [&](uint32_t edge) { return edge < first || edge >= end; }) ||
-          std::ranges::none_of(edges, lacks_cause))
+          std::ranges::none_of(edges, is_wanted))
         continue;
-      splits.push_back({detectors_of(edges), edges});
+      splits.push_back({detectors_of(edges), edges, error.probability});
       watched_.try_emplace(splits.back().detectors);
       for (const uint32_t& edge : edges) watched_.try_emplace(detectors_of({&edge, 1}));
     }
+    tracer_ = fresh_tracer();
+    if (!splits.empty()) trace();
     return splits;
+  }
+
+  /// The observables whose sums over this shot aren't random.
+  Observables find_determined() const {
+    circuit::BackTracer tracer(cover_.qubits, kMaxProgramObservables, 0);
+    for (const BlockId block : std::views::reverse(shot_.path)) {
+      for (const Instruction* const each :
+           std::views::reverse(cover_.blocks[block]->unrolled.instructions())) {
+        if (each->gate->sort == Sort::kObservable)
+          tracer.include(static_cast<uint32_t>(each->arguments[0]), *each);
+        tracer.undo(*each);
+      }
+    }
+    tracer.undo_start();
+    Observables found;
+    for (size_t k = 0; k < found.size(); k++) found[k] = !tracer.traits(k).is_random;
+    return found;
+  }
+
+  /// Which of those it flips. Causes that differ only in random outcomes are equally right.
+  Observables sums_flipped_by(const Cause& cause) {
+    const auto [known, is_new] = flips_.try_emplace({cause.use, cause.bits});
+    if (!is_new) return known->second;
+    if (!determined_) determined_ = find_determined();
+    for (const auto& [use, bits] : flips_until(frames_, shot_.path, shot_.path.size() - 1, cause)) {
+      for (size_t bit = 0; const uint32_t k : frames_.own_observables(shot_.path[use])) {
+        if (has_bit(bits, bit++)) known->second.flip(k);
+      }
+    }
+    return known->second &= *determined_;
+  }
+
+  void note_options(uint32_t edge, std::span<const AlikeCauses> all) {
+    if (all.size() <= 1) return;
+    std::vector<AlikeCauses> options{{causes_[edge]}};
+    const auto flips = [&](const AlikeCauses& each) { return sums_flipped_by(each.likeliest); };
+    for (const AlikeCauses& each : all) {
+      auto same = std::ranges::find(options, flips(each), flips);
+      if (same == options.end()) same = options.insert(same, {each.likeliest});
+      same->sum += each.sum;
+    }
+    if (options.size() > 1) options_[edge] = std::move(options);
+  }
+
+  /// Chooses again for the edges that have options, now with the errors that they are pieces of.
+  void choose_for_splits() {
+    if (options_.empty()) return;
+    const uint32_t first = options_.begin()->first;
+    std::vector<PiecedError> errors;
+    const auto add = [&](double chance, const Cause& whole, std::span<const uint32_t> edges) {
+      PiecedError error{chance, sums_flipped_by(whole)};
+      for (const uint32_t edge : edges) {
+        if (options_.contains(edge)) {
+          error.pieces.push_back({edge - first});
+          for (const AlikeCauses& each : options_[edge])
+            error.pieces.back().flips.push_back(sums_flipped_by(each.likeliest));
+        } else {
+          error.flips ^= sums_flipped_by(causes_[edge]);
+        }
+      }
+      errors.push_back(std::move(error));
+    };
+    for (const auto& [edge, options] : options_) {
+      for (const AlikeCauses& each : options) add(each.sum, each.likeliest, {&edge, 1});
+    }
+    for (const Split& split : watch_splits([&](uint32_t edge) { return options_.contains(edge); })) {
+      const std::map<uint32_t, Cause>& by_use = watched_.at(split.detectors);
+      if (split.edges.size() == 1 || by_use.empty()) continue;
+      const auto chance = [](const auto& each) { return each.second.chance; };
+      add(split.chance, std::ranges::max_element(by_use, {}, chance)->second, split.edges);
+    }
+    const std::vector<uint32_t> chosen = choose_options(options_.rbegin()->first + 1 - first, errors);
+    for (const auto& [edge, options] : options_) causes_[edge] = options[chosen[edge - first]].likeliest;
   }
 
   /// What a watched edge flips of one use's bits, if it flips no earlier use's observable.
@@ -254,6 +329,10 @@ class CauseFinder {
   std::vector<Cause>& causes_;                             ///< By edge of the graph.
   std::vector<std::vector<AlikeCauses>> alike_;            ///< By edge of the shot, in the first trace.
   std::map<Parities, std::map<uint32_t, Cause>> watched_;  ///< By some detectors of the shot, and by use.
+  /// By edge whose causes differ in their flips: one for each, and first that of `choose_among`.
+  std::map<uint32_t, std::vector<AlikeCauses>> options_;
+  std::optional<Observables> determined_;
+  std::map<std::pair<uint32_t, BlockBits>, Observables> flips_;  ///< By a cause's use and bits.
   std::vector<BlockBits> constants_ = std::vector<BlockBits>(shot_.path.size());
   uint32_t use_ = 0;
   std::map<const Instruction*, double> product_chances_;  ///< In that use's block.

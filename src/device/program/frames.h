@@ -10,6 +10,8 @@
 
 namespace seamgrid::device {
 
+constexpr uint32_t kMaxProgramObservables = 256;
+
 /// A set of one block's bits.
 using BlockBits = std::array<uint64_t, 2>;
 constexpr size_t kMaxBlockBits = 128;
