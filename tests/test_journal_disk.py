@@ -11,6 +11,7 @@ import stim
 
 import seamgrid
 from harness import PROGRAM, wait_until
+from harness import seamgrid as run
 from test_catalog_disks import MakeCluster, all_serve
 
 
@@ -41,11 +42,18 @@ def test_unread_rounds_are_refused_before_they_fill_the_journals_own_disk(make_c
             with pytest.raises(seamgrid.BacklogFull, match="node's disk"):
                 fill(producer)
             client.delete_stream("unread")
+            client.open_producer("idle", circuit)
             Path(f"/proc/{node.pid}/root{cluster.directory}/node0/journal/filler").write_bytes(
                 bytes(64 << 20)
             )
             wait_until(lambda: cluster.node(0)["state"] == "failing")
             assert "disk is full" in cluster.node(0)["problem"]
             assert cluster.node(0)["free_disk_bytes"] < 512 << 20
+
+            client.delete_stream("idle")
+            wait_until(lambda: cluster.node(0)["state"] == "serving")
+            status = run("status", "--cluster", cluster.file, "--wait_s", 0.1, "--timeout_s", 60, check=False)
+            assert status.returncode != 0
+            assert "disk is full" in status.stdout
         finally:
             node.terminate()

@@ -137,7 +137,9 @@ void ClusterStatus::overlook_reserves() {
 NodeState ClusterStatus::state(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return NodeState::kUnreachable;
-  if (!node->report.trouble.empty() || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
+  const NodeReport& report = node->report;
+  const bool fails = report.trouble == kTroubleOfReserve ? !report.streams.empty() : !report.trouble.empty();
+  if (fails || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
   if (!node->settled || node->report.streams_catching_up != 0 || node->report.job_pieces_awaited != 0 ||
       behind.contains(id) || unsure.contains(id)) {
@@ -213,7 +215,8 @@ std::string ClusterStatus::problem(NodeId id) const {
 
 bool ClusterStatus::healthy(NodeId id) const {
   const NodeState found = state(id);
-  return found == NodeState::kServing || found == NodeState::kDraining;
+  return (found == NodeState::kServing || found == NodeState::kDraining) &&
+         nodes.at(id).reply->report.trouble.empty();
 }
 
 std::string ClusterStatus::why_needed(NodeId id, bool is_leaving) const {

@@ -10,7 +10,7 @@ enum class NodeState : uint8_t {
   kServing,
   kCatchingUp,  ///< It runs, but doesn't yet hold all that it should.
   kNoQuorum,    ///< It runs, but can't reach a majority.
-  kFailing,     ///< It runs, but reports trouble.
+  kFailing,     ///< It runs, but reports trouble. Lack of room counts only if it has streams.
   kDraining,    ///< It is healthy, and takes no streams.
   kUnreachable,
 };
@@ -53,7 +53,7 @@ struct ClusterStatus {
   bool is_needed_for_recovery(NodeId id) const;
   /// What is wrong with it, or what it waits for. It may be empty.
   std::string problem(NodeId id) const;
-  /// It answers, and is a full replica of every stream that it should hold.
+  /// It answers, has no trouble, and is a full replica of every stream that it should hold.
   bool healthy(NodeId id) const;
   /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.
   /// One that `is_leaving` runs until etcd has removed it, so the majority is that of the voters who remain.

@@ -139,7 +139,8 @@ Json notable_nodes(const Json& nodes) {
   Json notable = Json::array();
   for (const Json& node : nodes) {
     const bool is_plain = node.at("state") == "serving" && node.at("safe_to_stop") == true &&
-                          node.at("etcd_voter") == false && node.at("slow") == false;
+                          node.at("etcd_voter") == false && node.at("slow") == false &&
+                          node.at("problem").get<std::string>().empty();
     if (nodes.size() <= kFewNodes || !is_plain) notable.push_back(node);
   }
   return notable;
