@@ -7,12 +7,15 @@ import time
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
+import seamgrid as sg
 from harness import Cluster, is_running, release, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
+from test_room import noisy_model
 
 WHOLE_SHOTS = {
     "distance": 9,
@@ -69,6 +72,41 @@ def test_jobs_fail_that_a_lowered_limit_leaves_no_room(make_cluster: MakeCluster
     for job, cause in (queued, "may now have 1048576"), (running, "the shot can't be finished"):
         assert cause in cluster.run("job", "wait", job.id, check=False).stderr + job.show()["failure"]
         assert job.show()["state"] == "failed"
+
+
+@pytest.mark.filterwarnings("ignore:a buffer of")
+def test_a_job_that_no_longer_fits_fails_beside_idle_and_unread_streams(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    client = sg.Cluster(cluster.file)
+    model = noisy_model(core=8000)
+    with client.open_producer("unread", model) as unread:
+        unread.append_shots(np.ones((100, 24 * 101), bool))
+    with client.open_producer("idle", model):
+        job = Job(cluster, Sweep(tmp_path, {**WHOLE_SHOTS, "start_s": 5}, seconds=3600))
+        wait_until(lambda: job.show()["started"])
+        cluster.run("user", "limit", "default", "--unread_mib", 1)
+        wait_until(lambda: "the shot can't be finished" in job.show()["failure"])
+
+
+def test_a_job_that_fits_waits_for_the_room_of_one_that_goes_on(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    wide = {**SMALL, "rate": 1, "rounds_per_shot": 0, "core": 30_000, "count": 20, "stop_s": 10**6}
+    holder = Job(cluster, Sweep(tmp_path / "holder", wide))  # It reserves 5.9 MiB.
+    small = {**WHOLE_SHOTS, "count": 1, "rounds_per_shot": 20_000}  # It reserves under 1 MiB.
+    job = Job(cluster, Sweep(tmp_path / "job", small, seconds=3600))
+    wait_until(lambda: holder.show()["started"] and job.show()["started"])
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    log = cluster.directory / "node0/jobs/generator.log"
+    wait_until(lambda: "the shot can't be finished" in log.read_text())
+    time.sleep(40)  # A job that is to blame fails by then.
+    before = job.shots()
+    cluster.run("job", "cancel", holder.id)
+    assert job.show()["state"] == "running"
+    wait_until(lambda: job.shots() > before)
 
 
 def test_a_run_keeps_the_room_that_an_earlier_release_gave_it(

@@ -178,8 +178,16 @@ void Admission::count(const Stream& stream, int64_t sign) {
     total->unread_bytes += sign * stream.held().unread_bytes;
   }
   stream.run->second.unread_bytes += sign * stream.held().unread_bytes;
-  if (stream.holding.needs_more_rounds)
-    stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
+  stream.run->second.readable_bytes += sign * stream.readable_bytes();
+  stream.user->second.readable_bytes += sign * stream.readable_bytes();
+}
+
+uint64_t Admission::lasting_bytes(const Stream& stream) {
+  const Account& user = stream.user->second;
+  // Streams outside jobs may never be read. A job's lead judges whether to wait for them.
+  const auto outside = stream.run->first != 0 ? user.runs.find(0) : user.runs.end();
+  return user.held.unread_bytes - user.readable_bytes +
+         (outside != user.runs.end() ? outside->second.readable_bytes : 0);
 }
 
 bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user,
@@ -242,7 +250,7 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
     BoundReached reached = unread(*whose);
     reached.is_hopeless =
         stream.holding.needs_more_rounds &&
-        user.unfinished_bytes / 2 >= std::min(user.bounds.unread_bytes, limits_.node.unread_bytes);
+        lasting_bytes(stream) / 2 >= std::min(user.bounds.unread_bytes, limits_.node.unread_bytes);
     return reached;
   }
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;

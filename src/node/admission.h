@@ -103,6 +103,7 @@ class Admission {
   struct Run {
     size_t streams = 0;
     uint64_t unread_bytes = 0;
+    uint64_t readable_bytes = 0;
   };
   /// Streams outside jobs are under 0.
   using Runs = std::map<RunTag, Run>;
@@ -113,7 +114,7 @@ class Admission {
     size_t streams = 0;
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
-    uint64_t unfinished_bytes = 0;  ///< Of the streams that need more rounds.
+    uint64_t readable_bytes = 0;
     Runs runs;
     KeptModels models;  ///< By id.
   };
@@ -129,6 +130,10 @@ class Admission {
     Bounds held() const {
       return {holding.undecoded_bytes, std::max(holding.unread_bytes, holding.reserved_bytes)};
     }
+    /// The part of that which reading could free.
+    uint64_t readable_bytes() const {
+      return holding.needs_more_rounds ? 0 : held().unread_bytes - holding.reserved_bytes;
+    }
   };
   using Measure = uint64_t Bounds::*;
   struct UserHolding {
@@ -143,6 +148,8 @@ class Admission {
   }
   bool has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user = 0,
                          uint64_t of_node = 0) const;
+  /// What the stream's user will hold after all the reading that the stream may wait for.
+  static uint64_t lasting_bytes(const Stream& stream);
   static void forgive(Stream& stream);
   void count(const Stream& stream, int64_t sign);
   /// Whose bound on this measure stops the stream, with its value.

@@ -129,6 +129,24 @@ TEST_F(AdmissionTest, WindowsMayOutgrowTheirEstimateOnlyToTwiceASharedBound) {
   EXPECT_EQ(bound(9), "unread_bytes of the user (4000)");
 }
 
+TEST_F(AdmissionTest, AWindowIsHopelessUnlessReadingWouldGiveItRoom) {
+  const auto is_hopeless_beside = [&](RunTag run, RunTag others_run, const Holding& other) {
+    Admission node{{.stream = {100, 1 << 20}, .node = {1000, 1 << 20}}};
+    node.add({.id = 1, .user = "ada", .job_run = run}, kUser);
+    node.add({.id = 2, .user = "ada", .job_run = others_run}, kUser);
+    node.hold(1, {.unread_bytes = 2 * kUser.unread_bytes - 100, .needs_more_rounds = true});
+    node.hold(2, other);
+    return node.judge(1, 1).value().is_hopeless;
+  };
+  EXPECT_TRUE(is_hopeless_beside(0, 0, {.reserved_bytes = 100}));
+  EXPECT_TRUE(is_hopeless_beside(7, 8, {.reserved_bytes = 100, .needs_more_rounds = true}));
+  const Holding readable{.unread_bytes = 100, .reserved_bytes = 99};
+  EXPECT_FALSE(is_hopeless_beside(0, 0, readable));
+  EXPECT_FALSE(is_hopeless_beside(0, 8, readable));
+  EXPECT_FALSE(is_hopeless_beside(7, 8, readable));
+  EXPECT_TRUE(is_hopeless_beside(7, 0, readable));
+}
+
 TEST_F(AdmissionTest, NoClaimTakesAUserOrAStreamPastItsUnreadBytes) {
   std::map<StreamId, uint64_t> held;
   uint64_t total = 0;

@@ -72,18 +72,20 @@ std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCa
     const bool is_of_jobs = roster_.held_outside_jobs()[user] <
                             std::min(catalog.users.at(user).unread_bytes, roster_.unread_room());
     // By their plans, since an earlier client's record leaves out whole shots.
-    const auto size = [&, &user = user](const JobRun& each) {
+    const auto size = [&, &user = user](const JobRun& each, double share = 1) {
       const PlannedRun& planned = *runs_.at(each.tag).planned();
       const RunRoom room =
           planned.plan.sizes.empty() ? each.room : planned.plan.room(planned.owner, planned.plan.sizes);
-      return std::pair(room.of_user(user, 1), each.submitted_ms);
+      return std::pair(room.of_user(user, share), each.submitted_ms);
     };
-    const auto fails_first = [&, &user = user](const auto& job) {
+    const bool fits_alone = size(run, catalog.share_of_streams).first <= catalog.users.at(user).unread_bytes;
+    const auto will_free_room = [&, &user = user](const auto& job) {
       const JobRun& other = job.second.current();
-      return runs_.contains(other.tag) && roster_.lacks_of_room(other.tag).contains(user) &&
-             size(other) > size(run);
+      if (!runs_.contains(other.tag) || other.state != RunState::kRunning) return false;
+      return roster_.lacks_of_room(other.tag).contains(user) ? size(other) > size(run)
+                                                             : fits_alone && size(other).first != 0;
     };
-    if (is_of_jobs && std::ranges::none_of(catalog.jobs, fails_first)) return reason;
+    if (is_of_jobs && std::ranges::none_of(catalog.jobs, will_free_room)) return reason;
   }
   return std::nullopt;
 }

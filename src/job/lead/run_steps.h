@@ -32,8 +32,8 @@ class RunSteps {
   void open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now);
   void create_streams(const PlannedRun& planned, const RunNeeds& needs);
   void start_when_open(const PlannedRun& planned, Time now);
-  /// Why its shots can't be finished, if that isn't the doing of streams outside jobs, which may give the
-  /// room back.
+  /// Why its shots can't be finished, unless the room may come back: from streams outside jobs, from a larger
+  /// run that fails first, or from one that goes on.
   std::optional<std::string> lack_of_room(const JobRun& run, const JobCatalog& catalog) const;
   void renew_lost_streams(const std::string& job, RunTag run);
   /// How a running run should end, if it should.
