@@ -5,7 +5,7 @@ import subprocess
 from collections import Counter
 from pathlib import Path
 
-from harness import PROGRAM, Cluster, free_address, wait_until
+from harness import PROGRAM, Cluster, free_address, kill, wait_until
 from jobs import Job
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
@@ -51,6 +51,27 @@ def test_a_job_ends_while_a_dead_machines_successor_is_awaited(cluster: Cluster,
             assert job.shots() == [1000, 300]
         finally:
             replacing.kill()
+
+
+def test_a_job_is_submitted_shown_and_fetched_with_half_of_the_machines_dead(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(6, "--replicas", 3, "--units", 1)
+
+    def voters() -> list[int]:
+        return [node["id"] for node in cluster.status()["nodes"] if node["etcd_voter"]]
+
+    wait_until(lambda: len(voters()) == 5)
+    left = voters()[:3]
+    for node in cluster.status()["nodes"]:
+        if node["id"] not in left:
+            kill(node["pid"])
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 10**15}))
+    (shown,) = job.wait_for_shots()
+    assert job.fetch()["points"][0]["shots"] >= shown
+    cluster.run("job", "cancel", job.id)
+    assert job.show()["state"] == "cancelled"
+    assert job.shots() >= [shown]
 
 
 def test_a_model_is_on_a_majority_before_its_job_is_accepted(

@@ -26,9 +26,9 @@ std::set<size_t> choose_models(const std::vector<const Device*>& devices, const 
 }  // namespace
 
 JobFile upload_devices(const std::vector<const Device*>& devices, RunTag run, JobPlan& plan,
-                       const ControlClient& client, const Catalog& catalog,
-                       const std::function<void(const std::string&)>& show) {
-  const bool is_recent = catalog.version >= ClusterVersion::k4;
+                       const ControlClient& client, const std::map<NodeId, Member>& nodes,
+                       ClusterVersion version, const std::function<void(const std::string&)>& show) {
+  const bool is_recent = version >= ClusterVersion::k4;
   const std::set<size_t> apart = is_recent ? choose_models(devices, plan) : std::set<size_t>();
   const auto form_of = [&](size_t i) { return devices[i]->stored_form(/*with_model=*/!apart.contains(i)); };
 
@@ -41,7 +41,7 @@ JobFile upload_devices(const std::vector<const Device*>& devices, RunTag run, Jo
     plan.devices[i] = {stored.size(), model.id(), model.version()};
   });
 
-  JobFileUpload upload(client, catalog.members, run, /*nodes_copy=*/is_recent);
+  JobFileUpload upload(client, nodes, run, /*nodes_copy=*/is_recent);
   size_t sent = 0;
   const auto count_one = [&] { show(fmt::format("Sending models: {} of {}", sent++, devices.size())); };
   for (size_t i = 0; i < devices.size(); ++i) {

@@ -5,10 +5,10 @@
 
 namespace seamgrid {
 
-/// Checks a run's devices as the generators will, fills in `plan.devices`, and saves them on the cluster.
+/// Checks a run's devices as the generators will, fills in `plan.devices`, and saves them on most of `nodes`.
 /// Returns `JobRun::devices`. `show` is told how far it has got. Throws as `JobFileUpload` does.
 JobFile upload_devices(const std::vector<const Device*>& devices, RunTag run, JobPlan& plan,
-                       const ControlClient& client, const Catalog& catalog,
-                       const std::function<void(const std::string&)>& show);
+                       const ControlClient& client, const std::map<NodeId, Member>& nodes,
+                       ClusterVersion version, const std::function<void(const std::string&)>& show);
 
 }  // namespace seamgrid

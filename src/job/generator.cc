@@ -256,8 +256,10 @@ std::shared_ptr<const JobCatalog> JobGenerator::runnable_catalog() {
 }
 
 GeneratorState JobGenerator::state() const {
-  GeneratorState state{
-      .catalog = catalog_, .revision = host_.revision, .majority_at = follower_.majority_at()};
+  GeneratorState state{.catalog = catalog_,
+                       .revision = host_.revision,
+                       .majority_at = follower_.majority_at(),
+                       .voters = host_.voters};
   for (const auto& [tag, run] : runs_) {
     if (loader_[tag].planned) state.runs[tag] = loader_[tag].planned;
     if (const std::optional<Time> start = starts_.start_of(tag)) state.starts[tag] = *start;

@@ -127,7 +127,7 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
         EnoughSightings::quorums(run.stream_count(), cluster_.cluster().replicas, catalog_.members.size());
     const auto gather = [&] {
       counts.gather(cluster_.client(), catalog_.members, run.tag,
-                    outlook != nullptr ? EnoughSightings{} : quorums);
+                    outlook != nullptr ? EnoughSightings{} : quorums, /*makes_do=*/true);
     };
     if (const auto later = ended_during(gather, run.tag, [&] { return find(job.id); }))
       return results_now(*later, *later->run(run.tag));

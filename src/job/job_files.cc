@@ -165,6 +165,28 @@ std::map<NodeId, Member> counting_members(std::map<NodeId, Member> members) {
   return members;
 }
 
+bool stand_in_for_a_majority(const std::set<NodeId>& nodes, const std::vector<NodeId>& voters) {
+  constexpr size_t kFewestNodes = 3;
+  const size_t voting = std::ranges::count_if(voters, [&](NodeId node) { return nodes.contains(node); });
+  return nodes.size() >= kFewestNodes && voting >= majority_of(voters.size());
+}
+
+std::map<NodeId, Member> voters_among(std::map<NodeId, Member> members, const std::vector<NodeId>& voters) {
+  std::erase_if(members, [&](const auto& node) { return std::ranges::count(voters, node.first) == 0; });
+  return members;
+}
+
+std::vector<NodeId> find_standing_voters(const ControlClient& client, const std::map<NodeId, Member>& nodes) {
+  std::set<NodeId> answered;
+  std::vector<NodeId> voters;
+  for (const auto& [id, answer] : client.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, kFetchTimeout)) {
+    if (!answer.reply) continue;
+    answered.insert(id);
+    if (answer.reply->serving) voters = answer.reply->voters;
+  }
+  return stand_in_for_a_majority(answered, voters) ? voters : std::vector<NodeId>();
+}
+
 std::vector<NodeId> keepers_first(const std::map<NodeId, Member>& members, const std::string& id) {
   const auto ids = members | std::views::keys;
   std::vector<NodeId> order(ids.begin(), ids.end());

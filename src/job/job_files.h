@@ -49,6 +49,13 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
 /// majority of them overlaps any of all members.
 std::map<NodeId, Member> counting_members(std::map<NodeId, Member> members);
 
+/// Whether these nodes may act for a majority that is away. What most of etcd's voters hold is as safe as the
+/// record that names it. See journal/jobs-without-a-majority.md.
+bool stand_in_for_a_majority(const std::set<NodeId>& nodes, const std::vector<NodeId>& voters);
+std::map<NodeId, Member> voters_among(std::map<NodeId, Member> members, const std::vector<NodeId>& voters);
+/// Asks the nodes. Returns the voters if those that answer `stand_in_for_a_majority`, and otherwise none.
+std::vector<NodeId> find_standing_voters(const ControlClient& client, const std::map<NodeId, Member>& nodes);
+
 /// A node's answer to `GetJobPiece`, where any other failure leaves that open.
 constexpr const char* kLacksPiece = "it lacks that piece";
 

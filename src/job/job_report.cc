@@ -206,7 +206,7 @@ void RunCounts::add(const StreamSighting& stream) {
 }
 
 std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                                   RunTag run, const EnoughSightings& enough) {
+                                   RunTag run, const EnoughSightings& enough, bool makes_do) {
   using Detail = StreamSighting::Detail;
   Sightings told;
   std::string failure;
@@ -223,13 +223,19 @@ std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<N
       progress.merge(answer.reply->progress[run]);
     }
   };
+  const auto answered = [&] {
+    const auto ids = told | std::views::keys;
+    return std::set<NodeId>(ids.begin(), ids.end());
+  };
+  std::vector<NodeId> voters;
   const auto has_majority = [&, members = counting_members(nodes)] {
     const size_t heard =
         std::ranges::count_if(members, [&](const auto& node) { return told.contains(node.first); });
-    return heard >= majority_of(members.size());
+    return heard >= majority_of(members.size()) || stand_in_for_a_majority(answered(), voters);
   };
   ask_how_far(kGlanceTimeout);
   if (!has_majority() || !enough.are(told)) ask_how_far(kGatherTimeout);
+  if (makes_do && !has_majority()) voters = find_standing_voters(client, nodes);
 
   // Each turn but the last drops a node.
   for (RunCounts whole; has_majority();) {
@@ -255,8 +261,7 @@ std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<N
     }
     if (told.size() != before) continue;
     for (const auto& [index, stream] : whole.streams) add(stream);
-    const auto answered = told | std::views::keys;
-    return {answered.begin(), answered.end()};
+    return answered();
   }
   throw Unavailable("only {} of {} nodes gave the job's counts: {}", told.size(), nodes.size(), failure);
 }

@@ -26,10 +26,10 @@ struct RunCounts {
 
   void add(const StreamSighting& stream);
   /// Asks all nodes how far their cursors are, and then one node for each whole cursor. Returns those that
-  /// answered. Throws `Unavailable` unless they are a majority. Once it has `enough`, it hardly waits for
-  /// the rest.
+  /// answered. Throws `Unavailable` unless they are a majority, or it `makes_do` and they stand in for one.
+  /// Once it has `enough`, it hardly waits for the rest.
   std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                          const EnoughSightings& enough);
+                          const EnoughSightings& enough, bool makes_do = false);
   /// The tallies of the run's streams, by point. If `progress` has more, a stream is away or deleted, and
   /// that is given.
   std::vector<Tally> logged_tallies(const PlannedRun& run) const;

@@ -46,6 +46,16 @@ void check_disks(const ClusterStatus& status, uint64_t bytes) {
   }
 }
 
+/// Those of which a majority must have a run's files before it is accepted.
+std::map<NodeId, Member> first_keepers(const ControlClient& client, const ClusterStatus& status) {
+  const std::map<NodeId, Member>& members = status.catalog.members;
+  const size_t up =
+      std::ranges::count_if(status.nodes, [](const auto& node) { return node.second.reply.has_value(); });
+  if (up >= majority_of(counting_members(members).size())) return members;
+  const std::vector<NodeId> voters = find_standing_voters(client, members);
+  return voters.empty() ? members : voters_among(members, voters);
+}
+
 double cores_for(const std::vector<PreparedEntry>& logged) {
   double rounds_per_s = 0;
   double for_slower_rules = 0;
@@ -145,9 +155,10 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 
-  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), before.catalog,
+  const std::map<NodeId, Member> keepers = first_keepers(cluster.client(), before);
+  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), keepers, before.catalog.version,
                                [&](const std::string& line) { status.show(line); });
-  JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
+  JobFileUpload upload(cluster.client(), keepers, run.tag);
   upload.append(bytes_of(write_record(plan, plan.needs())));
   run.plan = upload.finish();
   upload.append(bytes_of(write_record(curves_of(plan), ClusterVersion::k2)));

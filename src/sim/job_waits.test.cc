@@ -69,5 +69,30 @@ TEST(JobWaits, ForTheMajorityIfThatOnlyCannotReachTheRest) {
   EXPECT_GT(job.points_told[0], 30U);
 }
 
+/// Three generators of eight reach only each other, though all nodes follow the catalog.
+void expect_no_counts_by_three(size_t voters_among_them) {
+  Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0), {.nodes = 8, .replicas = 3});
+  Job job(cluster, {.unlogged = {.max_shots = 1'000'000'000}, .clocked_points = 0});
+  cluster.found();
+  const std::vector<NodeId> voters = cluster.status().nodes.at(0).reply.value().etcd.voters;
+  std::set<NodeId> three(voters.begin(), voters.begin() + static_cast<ptrdiff_t>(voters_among_them));
+  for (const NodeId node : cluster.nodes()) {
+    if (three.size() < 3 && std::ranges::count(voters, node) == 0) three.insert(node);
+  }
+  for (const NodeId from : cluster.nodes()) {
+    for (const NodeId to : cluster.nodes()) {
+      if (three.contains(from) != three.contains(to)) job.closed_ports.emplace(from, to);
+    }
+  }
+  job.submit();
+  cluster.world.run_for(40s);
+  for (const NodeId node : cluster.nodes())
+    EXPECT_EQ(job.points_told[node] == 0, three.contains(node)) << "node " << node;
+}
+
+TEST(JobWaits, ForTheMajorityIfTheRestReachOnlyItsCatalog) { expect_no_counts_by_three(2); }
+
+TEST(JobWaits, DISABLED_ForTheMajorityThoughTheRestAreMostVoters) { expect_no_counts_by_three(3); }
+
 }  // namespace
 }  // namespace seamgrid::simulator

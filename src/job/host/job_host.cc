@@ -199,7 +199,8 @@ void JobHost::tell(Link& link) {
                 .hopeless = {hopeless.begin(), hopeless.end()},
                 .unread_room = std::min(cluster_.limits.node.unread_bytes, unread_share(machine_->room())),
                 .is_first = !link.revision,
-                .can_save_pieces = machine_->can_save_pieces()};
+                .can_save_pieces = machine_->can_save_pieces(),
+                .voters = control_.etcd_report().voters};
   catalog_.read([&](const IndexedCatalog& catalog) {
     news.revision = catalog->revision;
     if (std::exchange(link.revision, news.revision) != news.revision)

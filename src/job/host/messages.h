@@ -37,8 +37,9 @@ struct HostNews {
   StreamChanges streams;
   bool is_first = false;  ///< Of its link.
   bool can_save_pieces = true;
+  std::vector<NodeId> voters;  ///< See `EtcdReport`.
   SG_FIELDS(made_at_ns, revision, catalog, following, hopeless, unread_room, streams, is_first,
-            can_save_pieces)
+            can_save_pieces, voters)
 };
 
 /// To the host, what a lead has told, to be saved. To the generator, before a link's first `HostNews`, all

@@ -15,7 +15,7 @@ void Lead::step(const GeneratorState& state) {
   if (const Time before = std::exchange(stepped_at_, now); now > before + LeadPolicy::kLongestStall)
     setbacks_.on_failure(before, now);
   follow(state, now);
-  const bool has_majority = roster_.is_quorum(roster_.size());
+  const bool has_majority = roster_.has_quorum();
   if (has_majority && runs_.size() == catalog_->stream_counts.size()) able_at_ = now;
   holds_ = now < able_at_ + LeadPolicy::kTimeout && !keeps_failing();
   for (auto& [tag, run] : runs_) {
@@ -43,14 +43,13 @@ bool Lead::is_count_due(RunTag run) const {
 }
 
 bool Lead::majority_has_counts(RunTag run) const {
-  return roster_.is_quorum(std::ranges::count_if(contacts_, [&](const auto& contact) {
-    return contact.second.briefing.has_taken(run, runs_.at(run).countings());
-  }));
+  return roster_.is_quorum(
+      [&](NodeId node) { return contacts_.at(node).briefing.has_taken(run, runs_.at(run).countings()); });
 }
 
 void Lead::follow(const GeneratorState& state, Time now) {
   catalog_ = state.catalog;
-  roster_.follow(catalog_, state.majority_at, now);
+  roster_.follow(catalog_, state.voters, state.majority_at, now);
   errands_.follow(state.revision);
   std::erase_if(contacts_, [&](const auto& node) { return !roster_.members().contains(node.first); });
   for (const auto& [node, member] : roster_.members()) contacts_.try_emplace(node);

@@ -12,6 +12,7 @@ struct GeneratorState {
   std::map<RunTag, Time> starts;                             ///< Of the running ones' clocks, once it knows.
   /// When it last heard a lead that had a majority, or couldn't have told.
   Time majority_at;
+  std::vector<NodeId> voters;  ///< Of etcd.
 };
 
 /// What one generator does for all jobs: it visits every generator, deals ranges of unlogged shots, sums the

@@ -17,10 +17,9 @@ struct LeadPolicy {
   static constexpr Duration kLongestStall = Ms(1000);
   /// One that has kept failing for this long lets another try.
   static constexpr Duration kGiveWayAfter = Ms(10'000);
-  /// One that follows the catalog, but has had no majority for this long, makes do with so many generators.
+  /// One that follows the catalog, but has had no majority for this long, makes do with most voters.
   /// See journal/jobs-without-a-majority.md.
   static constexpr Duration kAwaitMajority = Ms(15'000);
-  static constexpr size_t kFewestGenerators = 3;
 
   static constexpr Duration kVisitEvery = JobPolicy::kVisitEvery;
   /// While a run is opening, since its start waits for three visits.

@@ -8,7 +8,9 @@
 
 namespace seamgrid {
 
-void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at, Time now) {
+void Roster::follow(std::shared_ptr<const JobCatalog> catalog, std::vector<NodeId> voters, Time majority_at,
+                    Time now) {
+  voters_ = std::move(voters);
   if (catalog != catalog_) members_ = counting_members(catalog->members);
   catalog_ = std::move(catalog);
   std::erase_if(present_, [&](const auto& node) {
@@ -20,8 +22,15 @@ void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at,
               std::ranges::all_of(absent(), [this](NodeId node) { return unlinked_.contains(node); });
 }
 
-bool Roster::is_quorum(size_t nodes) const {
-  return nodes >= majority_of(members_.size()) || (makes_do_ && nodes >= LeadPolicy::kFewestGenerators);
+bool Roster::is_quorum(const std::function<bool(NodeId)>& counts) const {
+  std::set<NodeId> nodes;
+  std::ranges::copy_if(members_ | std::views::keys, std::inserter(nodes, nodes.end()), counts);
+  return nodes.size() >= majority_of(members_.size()) ||
+         (makes_do_ && stand_in_for_a_majority(nodes, voters_));
+}
+
+bool Roster::has_quorum_ready_for(RunTag run) const {
+  return is_quorum([&](NodeId node) { return find(node, run) != nullptr && find(node, run)->is_ready; });
 }
 
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {

@@ -15,8 +15,9 @@ class Roster {
     double generator = 0;
   };
 
-  /// Call it at each step. `majority_at` is as in `GeneratorState`.
-  void follow(std::shared_ptr<const JobCatalog> catalog, Time majority_at, Time now);
+  /// Call it at each step. `voters` and `majority_at` are as in `GeneratorState`.
+  void follow(std::shared_ptr<const JobCatalog> catalog, std::vector<NodeId> voters, Time majority_at,
+              Time now);
   /// Returns the CPU seconds since that generator's last report.
   CpuGain on_report(NodeId node, GeneratorReport report, bool accepted, Time now);
   void on_lost(NodeId node) {
@@ -27,8 +28,13 @@ class Roster {
 
   size_t size() const { return present_.size(); }
   bool has_majority() const { return size() >= majority_of(members_.size()); }
-  /// A majority of all members, or while it `makes_do`, enough.
-  bool is_quorum(size_t nodes) const;
+  /// Whether those that count are a majority of all members, or while it `makes_do`, stand in for one.
+  bool is_quorum(const std::function<bool(NodeId)>& counts) const;
+  bool has_quorum() const {
+    return is_quorum([this](NodeId node) { return present_.contains(node); });
+  }
+  bool has_quorum_ready_for(RunTag run) const;
+  const std::vector<NodeId>& voters() const { return voters_; }
   /// Whether most members have been out of reach for long, though the catalog goes on.
   bool makes_do() const { return makes_do_; }
   /// See `counting_members`.
@@ -76,6 +82,7 @@ class Roster {
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
   std::set<NodeId> unlinked_;
+  std::vector<NodeId> voters_;
   Time majority_at_;
   bool makes_do_ = false;
 };

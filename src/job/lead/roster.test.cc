@@ -7,7 +7,8 @@ namespace {
 
 TEST(Roster, OneGeneratorsTroubleBesideTwoWitnessesFailsNoStream) {
   Roster roster;
-  roster.follow(std::make_shared<JobCatalog>(JobCatalog{.members = {{0, {0}}, {1, {1}}, {2, {2}}}}), {}, {});
+  roster.follow(std::make_shared<JobCatalog>(JobCatalog{.members = {{0, {0}}, {1, {1}}, {2, {2}}}}), {}, {},
+                {});
   GeneratorReport failing;
   failing.runs[7].stream_failures[0] = {"no memory", {0, 1, 2}};
   roster.on_report(0, failing, true, {});

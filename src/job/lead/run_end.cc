@@ -27,8 +27,8 @@ void check_replicas_answered(const Catalog& catalog, RunTag run, const RunCounts
 }  // namespace
 
 AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nodes,
-                       const std::set<NodeId>& reached, const PlannedRun& run, RunCounts counts,
-                       AdvanceRun end) {
+                       const std::map<NodeId, Member>& keepers, const std::set<NodeId>& reached,
+                       const PlannedRun& run, RunCounts counts, AdvanceRun end) {
   // A stream that was deleted keeps the tally that was last seen. The others get their figures.
   const std::set<NodeId> answered = machine.gather(counts, nodes, run.tag);
   if (end.to != RunState::kDone)
@@ -47,7 +47,7 @@ AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nod
         failures.empty() ? "some corrections were wrong or missing" : failures[0].get<std::string>();
   }
   end.result =
-      machine.save_result(nodes, run.tag, bytes_of(write_record(results.stored(), ClusterVersion::k2)));
+      machine.save_result(keepers, run.tag, bytes_of(write_record(results.stored(), ClusterVersion::k2)));
   end.shots = shots_and_split_runs(results.tallies);
   return end;
 }

@@ -5,11 +5,11 @@
 
 namespace seamgrid {
 
-/// Gathers a run's last cursors, saves its result, and returns `end` with that. A run that has wrong counts
-/// ends as failed. It blocks, and throws `Unavailable` if some of the counts must be waited for. `reached` is
-/// as in `Roster`.
+/// Gathers a run's last cursors from `nodes`, saves its result on most `keepers`, and returns `end` with
+/// that. A run that has wrong counts ends as failed. It blocks, and throws `Unavailable` if some of the
+/// counts must be waited for. `reached` is as in `Roster`.
 AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nodes,
-                       const std::set<NodeId>& reached, const PlannedRun& run, RunCounts counts,
-                       AdvanceRun end);
+                       const std::map<NodeId, Member>& keepers, const std::set<NodeId>& reached,
+                       const PlannedRun& run, RunCounts counts, AdvanceRun end);
 
 }  // namespace seamgrid

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "job/job_files.h"
 #include "job/lead/policy.h"
 #include "job/lead/run_end.h"
 
@@ -21,7 +22,7 @@ AdvanceRun failed(RunTag run, std::string failure) {
 }  // namespace
 
 void RunSteps::step(const JobCatalog& catalog, Time now) {
-  SG_CHECK(roster_.is_quorum(roster_.size()));
+  SG_CHECK(roster_.has_quorum());
   std::erase_if(watches_, [&](const auto& watch) { return !catalog.is_active(watch.first); });
   // In turn, so that runs that can't end hold up no other.
   std::multimap<Time, const JobRecord*> idle;
@@ -152,7 +153,7 @@ void RunSteps::start_when_open(const PlannedRun& planned, Time now) {
   const std::vector<const RunReport*> ready = roster_.ready_for(planned.tag);
   const size_t open = roster_.open_streams(planned.tag);
   const bool are_all_open = !ready.empty() && open >= planned.streams.size();
-  if (!are_all_open && !roster_.is_quorum(ready.size())) return;
+  if (!are_all_open && !roster_.has_quorum_ready_for(planned.tag)) return;
   Watch& watch = watches_.at(planned.tag);
   if (!watch.opened_at || open > watch.most_open)
     std::tie(watch.opened_at, watch.most_open) = std::pair(now, open);
@@ -188,19 +189,19 @@ void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& ca
   std::map<NodeId, Member> nodes = catalog.members;
   if (roster_.makes_do())
     std::erase_if(nodes, [&](const auto& node) { return roster_.report_of(node.first) == nullptr; });
-  errands_.start_after({.run = end.run},
-                       [&machine = machine_, all = catalog.members, nodes, reached = roster_.reached(),
-                        planned = run.planned(), counts = run.counts(), end] {
-                         JobChange change{planned->job_id};
-                         try {
-                           change.step = save_result(machine, all, reached, *planned, counts, end);
-                         } catch (const Unavailable&) {
-                           if (nodes.size() == all.size()) throw;
-                           change.step = save_result(machine, nodes, reached, *planned, counts, end);
-                         }
-                         spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
-                         return change;
-                       });
+  errands_.start_after({.run = end.run}, [&machine = machine_, all = catalog.members, nodes,
+                                          voters = roster_.voters(), reached = roster_.reached(),
+                                          planned = run.planned(), counts = run.counts(), end] {
+    JobChange change{planned->job_id};
+    try {
+      change.step = save_result(machine, all, all, reached, *planned, counts, end);
+    } catch (const Unavailable&) {
+      if (nodes.size() == all.size()) throw;
+      change.step = save_result(machine, nodes, voters_among(all, voters), reached, *planned, counts, end);
+    }
+    spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
+    return change;
+  });
 }
 
 void RunSteps::cancel_for_revoked_users(const JobCatalog& catalog) {
