@@ -16,6 +16,5 @@ A generator that only declined an earlier lead's runs stalled the point, and let
 
 **Test:** `tests/test_job_upgrades.py`, and `SplitDealer.KeepsTheRunsOfAnEarlierMethodApart`.
 
-**Cost:** If the only upgraded machines fail, and the earlier ones are a majority that ends the run, its result has only the old estimate.
- The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
+**Cost:** The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
 A built-in circuit's successor hasn't the id that a new submission gets, so an extension by a new client starts once more.

@@ -30,21 +30,23 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         cluster.destroy()
 
 
+def runs_of(cluster: Cluster, job: str) -> dict[str, int]:
+    shown = json.loads(cluster.run("job", "show", job, "--json", check=False).stdout or "{}")
+    return {point["strong_id"]: point["splitting"]["runs"] for point in shown.get("points", [])}
+
+
+def wait_for_more_runs(cluster: Cluster, job: str) -> None:
+    def has_over(count: int) -> bool:
+        return sum(runs_of(cluster, job).values()) > count
+
+    for _ in range(3):
+        wait_until(partial(has_over, sum(runs_of(cluster, job).values()) + 30))
+
+
 def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluster, tmp_path: Path) -> None:
     sweep = Sweep(tmp_path, SPLIT, seconds=3600)
     job = earlier("submit", sweep.workload, "--cluster", cluster.file).split()[-1]
-
-    def runs() -> dict[str, int]:
-        shown = json.loads(cluster.run("job", "show", job, "--json", check=False).stdout or "{}")
-        return {point["strong_id"]: point["splitting"]["runs"] for point in shown.get("points", [])}
-
-    def wait_for_more() -> None:
-        for _ in range(3):
-            had = sum(runs().values())
-            wait_until(partial(has_over, had + 30))
-
-    def has_over(count: int) -> bool:
-        return sum(runs().values()) > count
+    runs = partial(runs_of, cluster, job)
 
     def stored() -> Any:
         cluster.run("job", "cancel", job)
@@ -56,8 +58,8 @@ def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluste
     for node in 2, 1, 0:
         cluster.kill(node)
         cluster.up("--only", node)
-        wait_for_more()
-    wait_for_more()
+        wait_for_more_runs(cluster, job)
+    wait_for_more_runs(cluster, job)
     first = stored()
     (new,) = first.keys() - {old}
     assert first[old]["split"]["runs"] >= before
@@ -72,6 +74,25 @@ def test_no_new_run_of_splitting_is_added_to_an_earlier_estimate(cluster: Cluste
     assert second.keys() == first.keys()
     assert second[old] == first[old]
     assert (second[new]["split"]["method"], second[new]["superseded"]) == (2, False)
+
+
+@pytest.mark.parametrize("upgraded", [[0], [0, 2]], ids=["a_minority", "a_majority"])
+def test_an_earlier_lead_drops_no_runs_that_were_shown(
+    cluster: Cluster, tmp_path: Path, upgraded: list[int]
+) -> None:
+    for node in upgraded:
+        cluster.kill(node)
+        cluster.up("--only", node)
+    sweep = Sweep(tmp_path, SPLIT, seconds=3600)
+    job = earlier("submit", sweep.workload, "--cluster", cluster.file).split()[-1]
+    wait_for_more_runs(cluster, job)
+    shown = runs_of(cluster, job)
+    assert sum(shown.values()) > 0
+    wait_for_more_runs(cluster, job)  # The last count may be lost.
+    cluster.kill(0)  # The first in turn to lead. The next is of the earlier release.
+    cluster.run("job", "cancel", job)
+    kept = runs_of(cluster, job)
+    assert all(kept.get(point, 0) >= runs for point, runs in shown.items()), (shown, kept)
 
 
 def test_an_earlier_client_gets_todays_splitting_and_its_limit(

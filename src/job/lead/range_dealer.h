@@ -70,6 +70,7 @@ class RangeDealer {
   std::map<uint32_t, LeasedPoint*> points_of(RunTag run);
 
   SplitDealer& splits() { return splits_; }
+  const SplitDealer& splits() const { return splits_; }
 
   using Taker = LeaseTaker;
   /// As many as keep it busy until the next call. A user who isn't in `weights` has 1.

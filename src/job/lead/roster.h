@@ -37,6 +37,8 @@ class Roster {
   const std::vector<NodeId>& voters() const { return voters_; }
   /// Whether most members have been out of reach for long, though the catalog goes on.
   bool makes_do() const { return makes_do_; }
+  /// Whether generators of an earlier method of splitting may be a majority, and so end a run by themselves.
+  bool may_earlier_method_prevail() const;
   /// See `counting_members`.
   const std::map<NodeId, Member>& members() const { return members_; }
   /// Null unless it is present.
@@ -81,6 +83,7 @@ class Roster {
   std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
+  std::map<NodeId, uint32_t> split_methods_;  ///< Of the members that have ever reported.
   std::set<NodeId> unlinked_;
   std::vector<NodeId> voters_;
   Time majority_at_;

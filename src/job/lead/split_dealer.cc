@@ -70,6 +70,16 @@ bool SplitDealer::is_done(RunTag run) const {
       [](const auto& each) { return each.second.prefix.is_done() || !each.second.failure.empty(); });
 }
 
+bool SplitDealer::has_only_empty_successors(RunTag run) const {
+  bool has_any = false;
+  for (auto at = points_.lower_bound({run, 0}); at != points_.end() && at->first.first == run; ++at) {
+    if (!at->second.outdated) continue;
+    if (at->second.prefix.tally().finished != 0) return false;
+    has_any = true;
+  }
+  return has_any;
+}
+
 RangeCount SplitDealer::count(RunTag run, uint32_t index) const {
   const Point& point = points_.at({run, index});
   if (point.outdated)

@@ -16,6 +16,8 @@ class SplitDealer {
   void remove_run(RunTag run);
 
   bool is_done(RunTag run) const;
+  /// Whether it has successors, and none of them has a run yet.
+  bool has_only_empty_successors(RunTag run) const;
   RangeCount count(RunTag run, uint32_t point) const;
   /// At the pace of the cores that it has now. Infinite while there is no telling.
   double seconds_left(RunTag run, uint32_t point) const;
