@@ -690,6 +690,36 @@ TEST_F(TwoHistories, ARunningReplicaLetsNoProducerReplaceItsAcknowledgedTail) {
   EXPECT_EQ(world.counters["journal copied aside"], 1U);
 }
 
+struct MissedOpenings : Scenario {
+  MissedOpenings() : Scenario(5, {0, 1, 2, 3, 4}) {}
+};
+
+TEST_F(MissedOpenings, LetNoReplicaDisownALiveProducerOfItsOwnHistory) {
+  ASSERT_TRUE(append(7) && levels());
+  std::vector<Platter> backup = back_up();
+  backup.pop_back();
+  for (int openings = 0; openings < 3; ++openings) ASSERT_TRUE(reopen());
+  producer.reset();
+  world.run_for(3s);
+  restore(backup);
+  world.run_for(3s);
+  ASSERT_TRUE(reopen() && append(7));
+  world.run_for(3s);
+  nodes[0].crash();
+  for (int openings = 0; openings < 5; ++openings) ASSERT_TRUE(reopen());
+  for (const NodeId node : {1, 2, 3}) world.cuts.insert({{0, node}, {node, 0}});  // So it meets node 4 first.
+  for (const NodeId node : {4, 0}) {
+    nodes[node].start();
+    world.run_for(3s);
+  }
+  world.cuts.clear();
+  world.run_for(3s);
+  accept_losses();
+  world.run_for(10s);
+  ASSERT_FALSE(producer->writer.superseded());
+  EXPECT_TRUE(append(7, 5s));
+}
+
 struct LongAbsence : Scenario {
   LongAbsence() : Scenario(5, {0, 1, 2, 3, 4}) {}
 

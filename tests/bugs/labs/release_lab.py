@@ -111,6 +111,13 @@ class Lab:
             self.wipe(n)
             subprocess.run(["cp", "-a", "--sparse=always", TMP / f"{name}{n}", TMP / f"node{n}"], check=True)
 
+    def roll_back(self, *nodes):
+        """As whole disks go back: nothing shows that the files are copies."""
+        self.put_back(*nodes)
+        for n in nodes:
+            for segment in TMP.glob(f"node{n}/journal/*.segment"):
+                segment.touch()
+
     def wipe(self, n):
         shutil.rmtree(TMP / f"node{n}", ignore_errors=True)
 
