@@ -12,4 +12,4 @@
 
 **Cost:** None more.
 
-**Left open:** Such a backup that is put back without its times, as by `cp -r`.
+Such a backup that is put back without its times, as by `cp -r`, has [a fix of its own](bug-a_plain_copy_from_before_the_upgrade_loses_no_round.md).

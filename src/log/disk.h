@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/fields.h"
 #include "base/file.h"
 
@@ -26,8 +27,9 @@ using Fill = std::function<void(std::span<uint8_t>)>;
 
 /// What the files show of where they come from. A snapshot of a whole disk shows nothing.
 struct Provenance {
-  uint64_t mark = 0;    ///< From `Disk::mark_as_original`, or 0 if they have none.
-  bool copied = false;  ///< Something else has changed them, if only their modes or times.
+  uint64_t mark = 0;                      ///< From `Disk::mark_as_original`, or 0 if they have none.
+  bool copied = false;                    ///< Something else has changed them, if only their modes or times.
+  Duration written_in = Duration::max();  ///< From the last segment's birth to its last write.
 };
 
 enum class ReadFrom : uint8_t {

@@ -14,6 +14,7 @@ using FileTime = std::pair<int64_t, uint32_t>;
 struct Times {
   FileTime modified;
   FileTime changed;
+  FileTime born;  ///< 0 if the file system keeps none.
 };
 
 struct Contents {
@@ -25,10 +26,18 @@ struct Contents {
 
 Times times_of(const Path& path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME | STATX_CTIME, &status) != 0)
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_CTIME, &status) != 0)
     throw_errno("can't examine " + path.string());
   const auto time = [](const statx_timestamp& stamp) { return FileTime(stamp.tv_sec, stamp.tv_nsec); };
-  return {time(status.stx_mtime), time(status.stx_ctime)};
+  return {time(status.stx_mtime), time(status.stx_ctime),
+          (status.stx_mask & STATX_BTIME) != 0 ? time(status.stx_btime) : FileTime()};
+}
+
+std::optional<Contents> read_mark(const Path& path) try {
+  const auto contents = unpack<Contents>(read_file(path, 64));
+  return contents.seconds == ~contents.inverted ? std::optional(contents) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -46,19 +55,21 @@ uint64_t write_mark(const Path& path, uint64_t after) {
   return seconds;
 }
 
+bool is_mark_sound(const Path& path) { return read_mark(path).has_value(); }
+
 Provenance read_provenance(const Path& mark, const Path& last_segment) {
   const Times segment = times_of(last_segment);
-  const bool with_times = segment.changed != segment.modified;
-  try {
-    const auto [seconds, inverted, written] = unpack<Contents>(read_file(mark, 64));
-    if (seconds != ~inverted) return {.copied = with_times};
+  Provenance files{
+      .copied = segment.changed != segment.modified,
+      .written_in = std::chrono::seconds(segment.modified.first - segment.born.first) +
+                    std::chrono::nanoseconds(int64_t{segment.modified.second} - segment.born.second)};
+  if (const std::optional<Contents> contents = read_mark(mark)) {
     const Times found = times_of(mark);
-    const bool has_changed = std::cmp_not_equal(found.modified.first, seconds) ||
-                             (found.changed > segment.modified && found.changed.first > written + 1);
-    return {seconds, with_times || has_changed};
-  } catch (const Error&) {
-    return {.copied = with_times};
+    files.mark = contents->seconds;
+    files.copied |= std::cmp_not_equal(found.modified.first, contents->seconds) ||
+                    (found.changed > segment.modified && found.changed.first > contents->written + 1);
   }
+  return files;
 }
 
 // A failure costs only a wait, if the node stops before its next write.

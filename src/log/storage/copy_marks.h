@@ -10,6 +10,7 @@ namespace seamgrid::roundlog {
 
 /// Replaces the mark durably, and returns its number, which is above `after`. Throws `Error`.
 uint64_t write_mark(const Path& path, uint64_t after);
+bool is_mark_sound(const Path& path);
 /// Throws `Error` if the segment can't be examined.
 Provenance read_provenance(const Path& mark, const Path& last_segment);
 /// After the node itself has renamed or linked a segment: that change is no sign of a copy.

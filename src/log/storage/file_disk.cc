@@ -76,7 +76,8 @@ class FileDisk final : public Disk {
   void mark_as_original(uint64_t after, const std::function<void(uint64_t)>& on_marked) override {
     asio::post(remover_, [this, after, on_marked] {
       try {
-        finish(std::bind_front(on_marked, write_mark(mark_, after)));
+        marked_ = write_mark(mark_, after);
+        finish(std::bind_front(on_marked, marked_.load()));
       } catch (const Error& error) {
         spdlog::warn("{}", error.what());
       }
@@ -90,9 +91,10 @@ class FileDisk final : public Disk {
       stalls_->begin(due);
       std::string failure;
       try {
-        files_.write(location, fill, *stalls_);
-        if (const Time now = Clock::now(); now >= next_directory_check_) {
+        const bool was_removed = files_.write(location, fill, *stalls_);
+        if (const Time now = Clock::now(); was_removed || now >= next_directory_check_) {
           files_.put_back_removed();
+          mend_mark();
           next_directory_check_ = now + kDirectoryCheckInterval;
         }
       } catch (const Error& error) {
@@ -138,6 +140,13 @@ class FileDisk final : public Disk {
   }
 
  private:
+  /// Without it, the next run would take the journal for a copy.
+  void mend_mark() try {
+    if (marked_ != 0 && !is_mark_sound(mark_)) marked_ = write_mark(mark_, marked_);
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+
   Blob read_around_bad_blocks(const Fd& file, const Location& location) {
     Bytes bytes(location.size);
     const size_t known = bad_blocks_.size();
@@ -188,6 +197,7 @@ class FileDisk final : public Disk {
   const Post post_;
   const bool has_copies_;
   const Path mark_;
+  std::atomic<uint64_t> marked_ = 0;
   std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   SegmentFiles files_;

@@ -114,6 +114,19 @@ TEST_F(FileDiskTest, ReadsWithNoDescriptorToSpare) {
   }
 }
 
+TEST_F(FileDiskTest, PutsBackItsMarkSoAsNotToPassForACopy) {
+  reopen();
+  uint64_t marked = 0;
+  disk->mark_as_original(0, [&](uint64_t mark) { marked = mark; });
+  while (marked == 0) io.run_one();
+  ASSERT_EQ(write(1, 0, small), "");
+  std::filesystem::remove_all(path);
+  ASSERT_EQ(write(1, kDiskBlock, small), "");
+  reopen();
+  EXPECT_GE(disk->provenance(1).mark, marked);
+  EXPECT_FALSE(disk->provenance(1).copied);
+}
+
 TEST_F(FileDiskTest, PutsBackFilesThatSomethingRemoved) {
   reopen();
   ASSERT_EQ(write(1, 0, large), "");

@@ -105,7 +105,10 @@ class Replayer {
         continue;
       }
       if (frame.number > next_frame_) last_gap_ = frame.number;
-      if (segment.first_frame == 0) segment.first_frame = frame.number;
+      if (segment.first_frame == 0) {
+        segment.first_frame = frame.number;
+        result_.stamps_in_last_segment = 0;
+      }
       next_frame_ = frame.number + 1;
       last_frame_at_ = {number, frame.offset};
       result_.extent.bare_frame.reset();
@@ -155,6 +158,7 @@ class Replayer {
       segment.renumber(drop->stream, drop->becomes);
       for (JournalSegment& earlier : result_.extent.segments) earlier.renumber(drop->stream, drop->becomes);
     } else {
+      if (std::get<NodeRecord>(record).stamp == result_.node.stamp + 1) result_.stamps_in_last_segment++;
       result_.node = std::get<NodeRecord>(std::move(record));
       backup_went_on_ |= result_.node.stamp < newest_stamp_ || result_.node.stamp == 0;  // 0.1.0 has none.
     }

@@ -19,6 +19,7 @@ struct Replayed {
   std::map<StreamId, Stranded> stranded;  ///< None is empty, and each is of a lost replica.
   /// A frame is missing that was once synced, as a later one shows. A torn last frame doesn't count.
   bool lost_frames = false;
+  uint32_t stamps_in_last_segment = 0;
 };
 
 /// Reads all segments, and removes those that aren't needed. Throws `Error` for an unknown version, for the

@@ -306,7 +306,7 @@ void SegmentFiles::write_staged(const Fd& file, const Path& path, size_t offset,
         persist(path, [&] { return pwrite(file.get(), staging_.get() + done, size - done, offset + done); });
 }
 
-void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& stalls) {
+bool SegmentFiles::write(const Location& location, const Fill& fill, StallLog& stalls) {
   if (location.offset == 0) current_path_ = path_of(location.segment);
   const Path& path = current_path_;
   if (location.offset == 0 || lacks_reserve_) fill_reserve();
@@ -351,7 +351,9 @@ void SegmentFiles::write(const Location& location, const Fill& fill, StallLog& s
   stalls.step("writing");
   sync_data(current_, path);
   stalls.step("syncing");
-  if (is_removed(current_, path)) put_back_removed();
+  const bool was_removed = is_removed(current_, path);
+  if (was_removed) put_back_removed();
+  return was_removed;
 }
 
 void SegmentFiles::put_back_removed() {

@@ -37,8 +37,8 @@ class SegmentFiles {
 
   // One thread at a time.
 
-  /// Writes and syncs. Offset 0 starts the segment that later writes go to.
-  void write(const Location& location, const Fill& fill, StallLog& stalls);
+  /// Writes and syncs. Offset 0 starts the segment that later writes go to. True if it had been removed.
+  bool write(const Location& location, const Fill& fill, StallLog& stalls);
   /// Writes again each segment whose file is no longer in the directory.
   void put_back_removed();
 

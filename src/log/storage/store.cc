@@ -19,7 +19,11 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   const Provenance files =
       journal_.last_written_segment() != 0 ? disk.provenance(journal_.last_written_segment()) : Provenance{};
   if (files.mark != 0 && files.mark < node_.marked) throw_mixed_journals();
-  if (files.copied || files.mark < node_.marked) {
+  // Earlier releases wrote no mark. But stamps are a heartbeat apart, and a copy gets them far sooner.
+  const int stamps = int(replayed.stamps_in_last_segment) - 2;
+  const bool is_too_quick =
+      files.mark == 0 && stamps > 0 && files.written_in < FailureDetector::Policy::kHeartbeat / 2 * stamps;
+  if (files.copied || is_too_quick || files.mark < node_.marked) {
     spdlog::info(
         "the journal's files are copies, so its streams wait until their other replicas can confirm them");
     node_.copied = true;
