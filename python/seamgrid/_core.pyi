@@ -173,7 +173,14 @@ class ShotLength:
     def in_model_rounds(rounds: int, detectors: int | None, /) -> ShotLength: ...
 
 def check_length_is_clear(
-    client: Client, name: StreamName, model: Model, length: ShotLength, in_pass: int, is_circuit: bool, /
+    client: Client,
+    name: StreamName,
+    model: Model,
+    length: ShotLength,
+    in_pass: int,
+    after_loop: int,
+    is_circuit: bool,
+    /,
 ) -> None: ...
 
 class Device(DeviceStream):

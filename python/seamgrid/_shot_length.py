@@ -25,11 +25,20 @@ def check_length_is_clear(
     steps = () if isinstance(source, Model) else source
     kinds = stim.CircuitRepeatBlock | stim.DemRepeatBlock
     loops = [
-        (step.repeat_count, _detectors_in(step.body_copy())) for step in steps if isinstance(step, kinds)
+        (step.repeat_count, _detectors_in(step.body_copy()), k)
+        for k, step in enumerate(steps)
+        if isinstance(step, kinds)
     ]
-    _, in_pass = max(loops, key=lambda loop: loop[0] * loop[1], default=(0, 0))
+    _, in_pass, place = max(loops, key=lambda loop: loop[0] * loop[1], default=(0, 0, 0))
+    after_loop = source[place + 1 :].num_detectors if isinstance(source, stim.Circuit) else 0
     _core.check_length_is_clear(
-        client, name, model._compiled, shot_length(length), in_pass, isinstance(source, stim.Circuit)
+        client,
+        name,
+        model._compiled,
+        shot_length(length),
+        in_pass,
+        after_loop,
+        isinstance(source, stim.Circuit),
     )
 
 

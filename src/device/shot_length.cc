@@ -9,7 +9,7 @@ namespace seamgrid::device {
 namespace {
 
 /// Empty if the loop's user and the model count alike.
-std::string doubt_about_passes(const Model& model, uint64_t in_pass, bool is_circuit) {
+std::string doubt_about_passes(const Model& model, uint64_t in_pass, uint64_t after_loop, bool is_circuit) {
   const auto [head, period, tail] = model.folding();
   const Round own = model.source_length();
   if (in_pass == 0) return {};
@@ -21,7 +21,9 @@ std::string doubt_about_passes(const Model& model, uint64_t in_pass, bool is_cir
   }
   // Without coordinates, the few detectors at one end may get a round of their own.
   const bool has_times = std::ranges::count(model.kind(own - 1, own).layers, 1) != 0;
-  const Round filled = (model.first_detector(own, own) + in_pass / 2) / in_pass;
+  // The layer that closes a shot is no round, even if it is a whole one.
+  const uint64_t closing = after_loop != 0 && after_loop % in_pass == 0 ? in_pass : 0;
+  const Round filled = (model.first_detector(own, own) - closing + in_pass / 2) / in_pass;
   if (has_times || !is_circuit || own <= filled) return {};
   return fmt::format("this model has {} rounds, though its circuit's detectors fill only {}", own, filled);
 }
@@ -47,7 +49,7 @@ void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& 
 }
 
 void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
-                           const ShotLength& length, uint64_t in_pass, bool is_circuit) {
+                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop, bool is_circuit) {
   const Round rounds = length.rounds;
   if (rounds == kEndless || !model.allows_length(rounds)) return;
   const uint64_t detectors = model.first_detector(rounds, rounds);
@@ -60,7 +62,8 @@ void check_length_is_clear(Client* cluster, const StreamName& name, const Model&
             "Give a circuit of the length that you want, or one that lacks only whole rounds of its model",
             rounds, detectors, *length.detectors));
   }
-  if (const std::string doubt = length.is_bare ? doubt_about_passes(model, in_pass, is_circuit) : "";
+  if (const std::string doubt =
+          length.is_bare ? doubt_about_passes(model, in_pass, after_loop, is_circuit) : "";
       !doubt.empty()) {
     refuse_unless_stored(
         cluster, name, model, rounds,

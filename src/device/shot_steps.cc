@@ -168,6 +168,14 @@ uint64_t detectors_in_pass(const Circuit& circuit) {
   return circuit.instructions.empty() || largest->body.empty() ? 0 : largest->counts.detectors;
 }
 
+uint64_t detectors_after_loop(const Circuit& circuit) {
+  if (circuit.instructions.empty()) return 0;
+  circuit::Counts after;
+  for (const Instruction& each : std::span(find_largest(circuit) + 1, circuit.instructions.end()))
+    after.add(each.counts, each.passes);
+  return after.detectors;
+}
+
 std::function<bool(Round)> lengths_that_move_recs(const Circuit& circuit, const Model& model) {
   const Round own = model.source_length();
   check_match(circuit, model, own);

@@ -25,6 +25,7 @@ std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Roun
 
 /// In one pass of its largest loop, or 0 if it has none.
 uint64_t detectors_in_pass(const circuit::Circuit& circuit);
+uint64_t detectors_after_loop(const circuit::Circuit& circuit);
 
 /// Tells whether shots of a length would make a `rec` after the loop name another result. `ShotSteps` refuses
 /// those.
