@@ -1,5 +1,7 @@
 """A check that stays leaked is a free path in time."""
 
+import json
+import subprocess
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -103,6 +105,37 @@ def test_a_dead_ancilla_costs_no_distance() -> None:
         for decoder in (Decoder(circuit), pymatching.Matching.from_stim_circuit(circuit))
     )
     assert own <= 1.3 * theirs + 5
+
+
+def test_a_dead_checks_stream_of_c689fd7a_keeps_its_edges(cluster_file: Path) -> None:
+    circuit = stim.Circuit(str(noisy_memory(3, 0.01, 0.01, 200)).replace("MR", "X_ERROR(0.5) 9 \n MR"))
+    events, old, new = circuit.compile_detector_sampler(seed=1).sample(1), uuid.uuid4().hex, uuid.uuid4().hex
+    script = f"""
+import seamgrid, stim
+circuit, events = {circuit!r}, {events.tolist()}
+seamgrid.Cluster({str(cluster_file)!r}).open_producer({old!r}, circuit).append_shots(events)
+print(seamgrid.Decoder(circuit).decode_to_edges_array(events[0]).tolist())
+"""
+    said = subprocess.check_output([harness.release("c689fd7a") / ".venv/bin/python", "-c", script])
+    wanted = {old: json.loads(said), new: Decoder(circuit).decode_to_edges_array(events[0]).tolist()}
+    assert sorted(wanted[old]) != sorted(wanted[new])
+    client = Cluster(cluster_file)
+    for name, edges in wanted.items():
+        producer = client.open_producer(name, circuit)
+        producer.append_shots(events[producer.position.shot :])
+        producer.close(120)
+        assert sorted(edge for each in client.open_consumer(name) for edge in each.edges.tolist()) == sorted(
+            edges
+        )
+
+
+def test_a_gap_crosses_a_dead_check_for_nothing() -> None:
+    def gap(rounds: int) -> float:
+        dead = "".join(f"error(0.5) D{k} D{k + 1}\n" for k in range(rounds))
+        decoder = Decoder(stim.DetectorErrorModel(f"error(0.01) D0 L0\n{dead}error(0.01) D{rounds}"))
+        return float(decoder.decode_batch(np.zeros((1, rounds + 1), bool), return_gaps=True)[1].item())
+
+    assert gap(20) == gap(40) > 0
 
 
 def test_a_leak_in_the_other_basis_is_no_evidence_of_errors() -> None:

@@ -8,6 +8,7 @@
 #include "decode/round_bounds.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -67,6 +68,7 @@ std::optional<RoundsView> FlatShots::flatten(RoundsView shots) {
 bool FlatShots::predict(Kernel& kernel, Rule rule, RoundsView shots, std::span<uint64_t> observables) {
   const auto& tables = *reinterpret_cast<const kernel::Tables*>(tables_.view().data());
   kernel.start_batch(tables, tables.matches);
+  if (matches_by_costs(model_.model())) kernel.match_by_costs();
   if (!kernel.add_window({1, 0, shots.rounds()}, shots) || !kernel.run(model_.half_passes(rule)))
     return false;
   edges_.clear();

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "decode/kernel/steps.h"
 #include "decode/matching/on_kernel.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 namespace {
@@ -78,6 +79,7 @@ Kernel::~Kernel() = default;
 
 void Kernel::start_batch(const KernelModel& model) {
   start_batch(model.kernel_tables(), model.kernel_tables().matches);
+  if (matches_ && matches_by_costs(model.model())) match_by_costs();
 }
 
 void Kernel::start_batch(const kernel::Tables& tables, bool matches) {

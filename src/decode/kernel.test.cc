@@ -11,6 +11,7 @@
 #include "decode/interruption.h"
 #include "decode/kernel/state.h"
 #include "decode/kernel/tables.h"
+#include "decode/leaks.h"
 #include "decode/reference.h"
 #include "decode/slabs.testing.h"
 #include "model/fixtures.testing.h"
@@ -122,8 +123,8 @@ class KernelTest : public testing::Test {
   }
 
   std::vector<SlabEdge> result_of(const KernelModel& model, Rule rule, size_t window, const Slab& slab) {
-    return rule == Rule::kEnsemble ? listed(ensemble.refine(model, kernel, window, slab))
-                                   : edges_of(window, slab);
+    return has_trials(rule, model.model()) ? listed(ensemble.refine(model, kernel, window, slab))
+                                           : edges_of(window, slab);
   }
 
   static std::vector<SlabEdge> listed(RoundsView rounds) {
@@ -277,6 +278,22 @@ TEST_F(KernelTest, MatchesTheReferenceInHalfPassesThatMatch) {
       expect_reference_on_shots(dem, 4, random);
   }
   EXPECT_GT(uniform * packed * stuck, 0);
+}
+
+TEST_F(KernelTest, MatchesTheReferenceWithADeadCheck) {
+  const std::string dem = R"(repeat 60 {
+    error(0.03) D0 L0
+    error(0.03) D0 D1
+    error(0.03) D1 D2
+    error(0.03) D2
+    error(0.03) D0 D3
+    error(0.5) D1 D4
+    error(0.03) D2 D5
+    shift_detectors 3
+  })";
+  ASSERT_EQ(compile_model(dem, "dead").version(), kRevisedVersion);
+  Random random(1);
+  expect_reference_on_shots(dem, 40, random);
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/hubs.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -27,5 +28,7 @@ bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts,
   }
   return false;
 }
+
+bool has_trials(Rule rule, const Model& model) { return rule == Rule::kEnsemble && !matches_by_costs(model); }
 
 }  // namespace seamgrid

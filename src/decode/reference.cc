@@ -121,22 +121,23 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   reference::Reaches reaches;
   const bool is_leaked =
       !shifts.empty() && has_leak(model, slab.begin, slab.shot_length, shifts.first(slab.rounds()));
+  const bool by_costs = is_leaked || matches_by_costs(model);
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
       return guided_weight(graph, link, pass.guides, results, shifts, is_leaked || shifts_offers(model)) -
-             (is_leaked ? kMinWeight : 0);
+             (by_costs ? kMinWeight : 0);
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
     auto edges = is_leaked || half_passes_match(model)
-                     ? match_half_pass(graph, weigh, own, check_in, its_reaches, is_leaked)
+                     ? match_half_pass(graph, weigh, own, check_in, its_reaches, by_costs)
                      : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));
   }
   std::vector<SlabEdge> all = results.all();
-  if (rule != Rule::kEnsemble) return all;
+  if (!has_trials(rule, model)) return all;
   const reference::Edges refined =
       reference::refine(model, slab, {all.begin(), all.end()}, reaches, check_in);
   return std::vector(refined.begin(), refined.end());

@@ -202,7 +202,7 @@ struct SegmentSteps::State {
 
   /// The batch's half-passes. False if one is stuck.
   bool run(const KernelModel& model, Rule rule, const Slab& first_window, std::function<bool()> is_hopeless) {
-    feeds_ensemble = rule == Rule::kEnsemble;
+    feeds_ensemble = has_trials(rule, model.model());
     if (feeds_ensemble && !ensemble) {
       kernel.observe([this, &fed = ensemble.emplace()](const HalfPass& pass, const kernel::State& state) {
         if (feeds_ensemble) fed.observe(pass, state);
@@ -327,7 +327,7 @@ void SegmentSteps::decode_defects(const KernelModel& model, Rule rule, std::span
     };
     if (added != 0 && state_->run(model, rule, left[0].segment.window, std::ref(is_hopeless))) {
       for (size_t window = 0; window < added; window++) {
-        if (const Slab& slab = left[window].segment.window; rule == Rule::kEnsemble) {
+        if (const Slab& slab = left[window].segment.window; state_->feeds_ensemble) {
           WholeEdges edges(state_->ensemble->refine(model, kernel(), window, slab), slab.begin);
           take(&edges);
         } else {

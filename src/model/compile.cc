@@ -203,7 +203,7 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
     const bool changes_windows = windowing != compiled.model.windowing();
     Model model = matched_if_needed(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
-    compiled.model = revised_if_backers_are_far(model);
+    compiled.model = revised_if_needed(model);
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

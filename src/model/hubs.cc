@@ -46,7 +46,8 @@ bool is_mostly_hubs(const Model& model) {
   return lead > 0;
 }
 
-/// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
+}  // namespace
+
 bool has_dead_check(const Model& model) {
   constexpr uint32_t kLongPath = 16;
   const auto [head, period, tail] = model.folding();
@@ -63,8 +64,6 @@ bool has_dead_check(const Model& model) {
   }
   return false;
 }
-
-}  // namespace
 
 bool needs_matching(const Model& model) { return is_mostly_hubs(model) || has_dead_check(model); }
 

@@ -11,6 +11,8 @@
 namespace seamgrid {
 namespace {
 
+constexpr uint8_t kMatchedByCosts = 2;  ///< In `RevisedTraits::is_matched`.
+
 ModelHeader header_of(const Model& model) {
   ModelHeader header;
   std::memcpy(&header, model.bytes().view().data(), sizeof header);
@@ -54,11 +56,19 @@ Model revised(const Model& model, ShiftEffects effects) {
   header.revised = {
       .is_matched = model.version() == kSteeredVersion ? needs_matching(model) : model.is_matched(),
       .shifts_offers = effects.on_offers};
+  if (has_dead_check(model)) header.revised.is_matched = kMatchedByCosts;
   if (effects.on_windows) widen(model, effects.doublings, header);
   Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
   std::memcpy(bytes.data(), &header, sizeof header);
   return Model::trusted(Blob(std::move(bytes))).with_former(model);
 }
+
+Model revised_if_needed(const Model& model) {
+  const bool needs_it = model.backer_reach() > kNearBackers || (model.is_matched() && has_dead_check(model));
+  return needs_it ? revised(model) : model;
+}
+
+bool matches_by_costs(const Model& model) { return traits_of(model).is_matched == kMatchedByCosts; }
 
 bool shifts_offers(const Model& model) { return traits_of(model).shifts_offers != 0; }
 

@@ -25,6 +25,8 @@ struct ShiftEffects {
 /// rounds must not name their slots.
 Model revised(const Model& model, ShiftEffects effects = {});
 
+/// Whether every window is decoded as one with a long leak (decode/leaks.h), since a check is dead.
+bool matches_by_costs(const Model& model);
 bool shifts_offers(const Model& model);
 /// The windows for rounds without shifts. Unless the model's were widened, they are just those.
 Windowing narrow_windowing(const Model& model);
@@ -35,8 +37,7 @@ void check_revised(const Model& model);
 
 /// The trials of `ensemble` hold backers up to this many rounds from their region, under every version.
 constexpr uint32_t kNearBackers = 2;
-inline Model revised_if_backers_are_far(const Model& model) {
-  return model.backer_reach() > kNearBackers ? revised(model) : model;
-}
+/// One without shifts needs it if it has further backers, or a dead check.
+Model revised_if_needed(const Model& model);
 
 }  // namespace seamgrid

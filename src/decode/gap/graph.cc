@@ -6,6 +6,7 @@
 #include "base/disjoint_sets.h"
 #include "base/error.h"
 #include "decode/kernel/tables.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 namespace {
@@ -88,12 +89,12 @@ class Builder {
       const uint32_t slot = first * kLanes + i;
       rows_.back().ends[i % kLanes] = to;
       if (rival != nullptr) {
-        weights_[slot] = rival->weight;
+        weights_[slot] = rival->weight - discount_;
         sets_[slot] = rival->observables;
         continue;
       }
       slots_[round][e][end] = slot;
-      weights_[slot] = kind(round).start_weight(e, guides_[index_of(edge.part)]);
+      weights_[slot] = kind(round).start_weight(e, guides_[index_of(edge.part)]) - discount_;
       sets_[slot] = edge.observables;
     }
     return first;
@@ -166,7 +167,7 @@ class Builder {
         for (const Backer& backer : kind(at).backers_of(e)) {
           if (at + backer.round_offset == round &&
               (guides_[index_of(part)] & bit_of(own.edges[backer.edge].part)) != 0)
-            offer(backer.edge, slots_[at][e], backer.offer);
+            offer(backer.edge, slots_[at][e], backer.offer - discount_);
         }
       }
     }
@@ -292,6 +293,7 @@ class Builder {
   std::vector<std::vector<uint32_t>> vertex_of_;             ///< By round and detector.
   std::vector<std::vector<std::array<uint32_t, 2>>> slots_;  ///< By round, edge and end.
   std::vector<Row> rows_;
+  const Weight discount_ = matches_by_costs(graph_.kernel_model.model()) ? kMinWeight : 0;
   std::vector<Weight> weights_;  ///< By slot.
   std::vector<uint32_t> sets_;   ///< By slot, for `Model::observables`.
   std::vector<uint32_t> boundary_rows_;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/pack.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 namespace {
@@ -94,7 +95,8 @@ SweepPoint SweepPoint::without_length() const {
 }
 
 uint32_t deciding_version(Rule rule, const Model& model) {
-  if (model.version() != kRevisedVersion || rule == Rule::kEnsemble) return model.version();
+  if (model.version() != kRevisedVersion || rule == Rule::kEnsemble || matches_by_costs(model))
+    return model.version();
   return model.is_matched() ? kMatchedVersion : kModelVersion;
 }
 
