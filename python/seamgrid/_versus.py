@@ -24,7 +24,7 @@ from seamgrid._points import MOST_COUNTED_OBSERVABLES
 from seamgrid._tasks import Entry, rule_of
 from seamgrid.circuits import error_model
 from seamgrid.decoder import _choose_rule
-from seamgrid.sinter import SinterDecoder
+from seamgrid.sinter import SinterDecoder, _UnderFormerName
 
 _BATCH_BYTES = 1 << 22
 # A worker takes about this long to start, so each gets shots that took the sweep at least as long.
@@ -40,7 +40,7 @@ def other_decoders(
     """Those of `names` that are no rules."""
     for name in sorted({*names, *tasks_own} & custom.keys()):
         given = custom[name]
-        is_rule = type(given) is SinterDecoder and _choose_rule(
+        is_rule = type(given) in (SinterDecoder, _UnderFormerName) and _choose_rule(
             given.rule, given.enable_correlations
         ) == rule_of(name)
         if rule_of(name) and not is_rule:

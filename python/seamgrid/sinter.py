@@ -19,7 +19,7 @@ from seamgrid.model import Model
 
 __all__ = ["SinterDecoder", "decoders"]
 
-_ENSEMBLE_VERSION = 6
+_REVISED_VERSION = 6
 
 
 @dataclass
@@ -54,15 +54,15 @@ class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
         )
 
 
-class _FormerEnsemble(SinterDecoder):
+class _UnderFormerName(SinterDecoder):
     """Adds to rows of the name that 0.3.0 used, where it gives the same counts."""
 
     def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
         compiled = super().compile_decoder_for_dem(dem=dem)
-        if deciding_version("ensemble", compiled.decoder.model._compiled) == _ENSEMBLE_VERSION:
+        if deciding_version(compiled.decoder.rule, compiled.decoder.model._compiled) == _REVISED_VERSION:
             raise Error(
-                "`ensemble` now decodes this model better than its earlier rows show, and sinter would add "
-                f"them up; end its name in -{_ENSEMBLE_VERSION}, not -{RULE_VERSION}"
+                "this rule now decodes this model better than its earlier rows show, and sinter would add "
+                f"them up; end its name in -{_REVISED_VERSION}, not -{RULE_VERSION}"
             )
         return compiled
 
@@ -77,11 +77,8 @@ def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, si
     if cluster_file := cluster_file or os.environ.get("SEAMGRID_CLUSTER"):
         places["seamgrid-cluster"] = Path(cluster_file).resolve(strict=True)
     return {
-        f"{prefix}-{rule}-{RULE_VERSION}": SinterDecoder(rule=rule, cluster_file=place)
+        f"{prefix}-{rule}-{version}": kind(rule=rule, cluster_file=place)
         for prefix, place in places.items()
         for rule in RULES
-    } | {
-        f"{prefix}-ensemble-{version}": kind(rule="ensemble", cluster_file=place)
-        for prefix, place in places.items()
-        for version, kind in ((RULE_VERSION, _FormerEnsemble), (_ENSEMBLE_VERSION, SinterDecoder))
+        for version, kind in ((RULE_VERSION, _UnderFormerName), (_REVISED_VERSION, SinterDecoder))
     }
