@@ -8,7 +8,7 @@
 | A shot had been sealed | A shot's noise goes by its round, which its number then doesn't give. | The cursor and the debt have the spans between seals. |
 | A shot had over 4 million defects and rounds | The search held a shot on every core. | It takes fewer cores. Such shots are owed one by one, which needs no search. |
 
-**What remains.** A cursor has 4 KiB, so it holds only the latest few dozen spans. One of 0.3.0 has none, which matters only after a seal. Nor is a shot of over 2³¹ defects and rounds searched. The run then says how many it lacks.
+**What remained.** A cursor has 4 KiB, so it holds only the latest few dozen spans. [Such streams are no longer sealed](bug-no_seal_moves_the_shots_whose_failures_are_saved.md). A shot of over 2³¹ defects and rounds isn't searched. The run then says how many it lacks.
 
 **Tests.** The last two of `test_failed_shots.py`, and `KilledRun.FailedShotsAreFoundAgainAcrossSealsByTheNextRunWithTheirPoint`.
 

@@ -76,9 +76,9 @@ def test_a_detached_sweep_holds_its_directory_until_it_is_stopped(tmp_path: Path
     assert "0 wrong, 0 missing" in (sweep.out / "sweep.log").read_text()
 
 
-def run_and_sleep(sweep: Sweep, cluster: Cluster) -> None:
+def run_and_sleep(sweep: Sweep, cluster: Cluster, *flags: object) -> None:
     cluster.seal_after(2)
-    with sweep.start(cluster) as process:
+    with sweep.start(cluster, *flags) as process:
         try:
             wait_until(lambda: cluster.status()["acknowledged"] > 0)
             process.send_signal(signal.SIGSTOP)
@@ -93,6 +93,12 @@ def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Pat
     run_and_sleep(sweep, cluster)
     assert sweep.shots() == 2
     assert sweep.report()["delivered"] > 16000
+
+
+def test_no_seal_moves_the_shots_whose_failures_are_saved(tmp_path: Path, cluster: Cluster) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 1000, "rounds_per_shot": 8000, "count": 2, "stop_s": 8})
+    run_and_sleep(sweep, cluster, "--save_failures", 1)
+    assert (sweep.shots(), sweep.report()["delivered"]) == (2, 16000)
 
 
 def test_a_sweep_that_slept_repeats_the_counts_of_its_seed(tmp_path: Path, cluster: Cluster) -> None:

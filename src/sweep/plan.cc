@@ -198,6 +198,8 @@ std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, c
       const uint32_t place = places[point.strong_id]++;
       plans.push_back(
           {name, {entry, device, shot_length, identity.noise_key(point.strong_id, place)}, point.strong_id});
+      // Noise goes by the round, and a cursor can't say where any number of seals have moved the shots to.
+      plans.back().plan.resumable = run.failures.per_point != 0 && shot_length != kEndless;
       tallies.open_streams.push_back({identity.tag, name, point.strong_id, place});
     }
   }

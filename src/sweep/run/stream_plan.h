@@ -25,7 +25,7 @@ struct StreamPlan {
   Round shot_length = kEndless;
   NoiseKey key;
   std::shared_ptr<PointCounts> point = std::make_shared<PointCounts>();
-  bool resumable = false;  ///< Another process would go on in mid-shot, so the nodes seal none.
+  bool resumable = false;  ///< It goes on in mid-shot after any pause, so the nodes seal none.
   /// Those of the point's other entries, each with this stream's share. It goes on while any wants more.
   std::vector<StopRules> other_rules;
 
