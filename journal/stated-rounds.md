@@ -19,7 +19,7 @@ layer, and usually measures each check once. So the count lies between L/s and L
 | Otherwise | Warned of | Warned of |
 
 The warnings' margin is for stability experiments, whose first and last measurements make no detector, and for Floquet rounds that measure a face
-twice. A stated 1 is never refused, since rows of a single round's detectors look just like time. An error of one round passes unnoticed.
+twice. A stated 1 is never refused, since rows of a single round's detectors look just like time. An error of one round passes unnoticed. A circuit without coordinates [is now bounded by its measurements](bug-wrong_stated_rounds_are_refused.md).
 
 Lattice surgery with one and three merges, stability experiments and Stim's generated memories were all taken at their true lengths.
 At three times those they were refused, except that files of one round got the warning.

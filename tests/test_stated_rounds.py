@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import stim
 
+from floquet import floquet
 from harness import seamgrid
 from noisy_circuits import MEMORIES
 from seamgrid.circuits import error_model
@@ -15,6 +16,10 @@ from sweeping import Sweep
 
 def memory(rounds: int, code: str = "surface_code:rotated_memory_z") -> stim.Circuit:
     return stim.Circuit.generated(code, distance=5, rounds=rounds, after_clifford_depolarization=0.006)
+
+
+def without_coordinates(circuit: stim.Circuit) -> stim.Circuit:
+    return stim.Circuit(re.sub(r"DETECTOR\(.*\)", "DETECTOR", str(circuit)))
 
 
 def staggered(rounds: int) -> stim.DetectorErrorModel:
@@ -66,7 +71,7 @@ def verdict(folder: Path, source: stim.Circuit | stim.DetectorErrorModel, **keys
         (memory(10**9, "repetition_code:memory"), {10**9: "taken", 10: "refused", 2 * 10**9: "refused"}),
         (MEMORIES["erasure"](14), {14: "taken", 42: "refused"}),
         (staggered(12), {12: "taken", 36: "taken", 6: "warned", 4: "refused", 108: "refused"}),
-        (stim.Circuit(re.sub(r"DETECTOR\(.*\)", "DETECTOR", str(memory(10)))), {10: "taken", 1000: "warned"}),
+        (without_coordinates(memory(10)), {10: "taken", 3: "warned", 30: "refused", 1000: "refused"}),
     ],
     ids=["circuit", "dem", "flat", "one round", "long", "exclusive", "staggered", "no coordinates"],
 )
@@ -110,3 +115,25 @@ def test_no_wrong_number_passes_in_silence_where_less_is_known(
     tmp_path: Path, source: stim.Circuit | stim.DetectorErrorModel, verdicts: dict[int, str]
 ) -> None:
     assert {rounds: verdict(tmp_path, source, rounds_per_shot=rounds) for rounds in verdicts} == verdicts
+
+
+def in_one_instruction(qubits: list[int]) -> stim.Circuit:
+    """Each of 30 rounds measures one qubit."""
+    detectors = "".join(f"DETECTOR rec[{-1 - i}]\n" for i in range(30))
+    return stim.Circuit(f"M(0.1) {' '.join(map(str, qubits))}\n{detectors}OBSERVABLE_INCLUDE(0) rec[-1]")
+
+
+@pytest.mark.parametrize(
+    ("circuit", "rounds"),
+    [
+        (without_coordinates(floquet(6, 10, 0.002, 1)), 30),
+        (in_one_instruction([0] * 30) * 2, 60),
+        (in_one_instruction(list(range(30))), 30),
+        (without_coordinates(memory(10**9, "repetition_code:memory")), 10**9),
+    ],
+    ids=["steps of a period", "joined instructions", "fresh qubits", "long"],
+)
+def test_no_true_count_is_refused_without_coordinates(
+    tmp_path: Path, circuit: stim.Circuit, rounds: int
+) -> None:
+    assert verdict(tmp_path, circuit, rounds_per_shot=rounds) != "refused"

@@ -39,8 +39,9 @@ struct SourceFacts {
   std::optional<std::vector<uint32_t>> rising_axes;
   uint64_t measurement_repeats = 0;  ///< Of a circuit, or 0.
   bool has_one_layer_of_noise = false;
+  uint64_t measurement_layers = 0;  ///< Of a circuit, or 0.
   SG_FIELDS(unmatched_errors, former_noise_ids, axes, rising_axes, measurement_repeats,
-            has_one_layer_of_noise)
+            has_one_layer_of_noise, measurement_layers)
 };
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.

@@ -71,6 +71,23 @@ std::vector<Axis> times_of(const Device& device) {
   return times;
 }
 
+/// A round has at least one layer of measurements, unless it takes fresh qubits, which may all be measured at
+/// the end.
+bool has_too_few_measurements(const Device& device, Round stated) {
+  const Round layers = device.facts.measurement_layers;
+  const Round most = std::max(layers, device.model.source_length());
+  return layers != 0 && device.facts.measurement_repeats > 1 && stated > most &&
+         RoundBounds(most, 1).rule_out(stated);
+}
+
+[[noreturn]] void refuse(const StreamEntry& entry, std::string_view length) {
+  throw Error(
+      "{} has {}, not the {} that you state. A file fixes the shot's length: correct `rounds_per_shot` or "
+      "the "
+      "metadata's `rounds`, leave them out for rates per shot, or make a file of {} rounds",
+      entry.file_label, length, *entry.stated_rounds, *entry.stated_rounds);
+}
+
 }  // namespace
 
 std::optional<Round> steps_in_time(const Device& device) {
@@ -86,6 +103,8 @@ std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const D
       fmt::format("rates per round will divide by the {} rounds that you state, but", stated);
   const std::vector<Axis> times = times_of(device);
   if (times.empty()) {
+    if (has_too_few_measurements(device, stated))
+      refuse(entry, fmt::format("at most {} rounds by its measurements", device.facts.measurement_layers));
     if (RoundBounds(device.model.source_length(), 1).allow(stated)) return std::nullopt;
     return fmt::format(
         "{} its errors suggest {}. Check that: its detectors lack the coordinates in space and time that "
@@ -104,13 +123,7 @@ std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const D
   }
   if (is_allowed) return std::nullopt;
   const std::string shown = fmt::format("{}", fmt::join(counts, " or "));
-  if (is_ruled_out) {
-    throw Error(
-        "{} has {} rounds by its detectors' coordinates, not the {} that you state. A file fixes the shot's "
-        "length: correct `rounds_per_shot` or the metadata's `rounds`, leave them out for rates per shot, or "
-        "make a file of {} rounds",
-        entry.file_label, shown, stated, stated);
-  }
+  if (is_ruled_out) refuse(entry, shown + " rounds by its detectors' coordinates");
   return fmt::format("{} its detectors' coordinates show {}{}", doubt, shown,
                      times.size() > 1 ? ", and only its circuit could tell which of them is time" : "");
 }

@@ -24,6 +24,19 @@ bool is_noisy(const circuit::Instruction& each) {
   return std::ranges::any_of(each.body, is_noisy);
 }
 
+uint64_t layers_in(const std::vector<circuit::Instruction>& instructions) {
+  uint64_t layers = 0;
+  for (const circuit::Instruction& each : instructions) {
+    uint64_t own = saturating_product(layers_in(each.body), each.passes);
+    if (measures(each)) {
+      std::map<uint32_t, uint64_t> by_qubit;
+      for (const circuit::Target& target : each.targets) own = std::max(own, ++by_qubit[target.index]);
+    }
+    layers = saturating_sum(layers, own);
+  }
+  return layers;
+}
+
 struct Walk {
   void follow(const std::vector<circuit::Instruction>& instructions, uint64_t passes) {
     for (const circuit::Instruction& each : instructions) {
@@ -55,8 +68,9 @@ struct Walk {
 }  // namespace
 
 CircuitLength length_of_circuit(std::string_view circuit) try {
+  const auto parsed = circuit::parse_circuit(circuit, "the circuit");
   Walk walk;
-  walk.follow(circuit::parse_circuit(circuit, "the circuit").instructions, 1);
+  walk.follow(parsed.instructions, 1);
   std::map<uint64_t, double> results_by_repeats;
   double half = 0;
   for (const auto& [product, count] : walk.counts) {
@@ -65,7 +79,7 @@ CircuitLength length_of_circuit(std::string_view circuit) try {
   }
   for (const auto& [repeats, results] : results_by_repeats) {
     half -= results;
-    if (half < 0) return {repeats, !walk.has_later_noise};
+    if (half < 0) return {repeats, !walk.has_later_noise, layers_in(parsed.instructions)};
   }
   return {};
 } catch (const Error&) {

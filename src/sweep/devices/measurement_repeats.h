@@ -10,6 +10,9 @@ struct CircuitLength {
   /// is its noisy rounds, and in a Floquet code its periods.
   uint64_t repeats = 0;
   bool has_one_layer_of_noise = false;  ///< Its detectors' coordinates are then all of space.
+  /// The most measurements that can follow one another. Each instruction counts as often as it measures any
+  /// one qubit, since Stim joins equal instructions.
+  uint64_t layers = 0;
 };
 
 /// Empty if only Stim can read the text.

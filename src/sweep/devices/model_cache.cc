@@ -164,6 +164,7 @@ void add_circuits_facts(std::string_view circuit, SourceFacts& facts) {
   const CircuitLength length = length_of_circuit(circuit);
   facts.measurement_repeats = length.repeats;
   facts.has_one_layer_of_noise = length.has_one_layer_of_noise;
+  facts.measurement_layers = length.layers;
   facts.rising_axes = rising_axes(circuit);
 }
 
