@@ -68,3 +68,28 @@ def test_errors_with_a_postselected_herald_need_none(tmp_path: Path, p: float) -
 
 def test_an_error_that_always_happens_needs_an_edge(tmp_path: Path) -> None:
     assert not takes(tmp_path, "X_ERROR(1) 1\nX_ERROR(0.1) 4", 5, ["D4 L0"], [0])
+
+
+def syndromes_of(channels: list[list[int]]) -> set[int]:
+    syndromes = {0}
+    for cases in channels:
+        syndromes |= {syndrome ^ error for syndrome in syndromes for error in cases}
+    return syndromes
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_cases_of_one_channel_never_happen_together(tmp_path: Path, seed: int) -> None:
+    """Each model would need more edges if they did, and half of them need those anyway."""
+    draw, is_sound = random.Random(seed), seed % 2 == 0
+    while True:
+        channels = [[draw.randrange(1, 8) | draw.randrange(4) << 3 for _ in range(n)] for n in (3, 2, 1)]
+        needs_more = syndromes_of([[error] for cases in channels for error in cases]) & {8, 16}
+        if needs_more and syndromes_of(channels).isdisjoint({8, 16}) == is_sound:
+            break
+    noise = "\n".join(
+        f"{'ELSE_CORRELATED_ERROR' if place else 'E'}({(0.001, 0.1, 0.7)[seed % 3]}) "
+        + " ".join(f"X{i}" for i in range(5) if error >> i & 1)
+        for cases in channels
+        for place, error in enumerate(cases)
+    )
+    assert takes(tmp_path, noise, 5, ["D3 D4"], [0, 1, 2]) == is_sound

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/disjoint_sets.h"
 #include "model/dem/observable_sets.h"
@@ -95,6 +96,58 @@ class ErrorParities {
   std::vector<splitting::Mechanisms> by_table_;
 };
 
+/// Sorted, so that sums stay near one round. Each has the errors that exclude each other.
+std::vector<std::vector<Parities>> channels_of(ErrorParities& errors, Parities& usual) {
+  std::map<ErrorParities::Group, std::set<Parities>> groups;
+  errors.all_of([&](const Parities& parities, ErrorParities::Group group) {
+    if (group == ErrorParities::kUsual) {
+      usual = parities;
+    } else if (!parities.empty()) {
+      groups[group].insert(parities);
+    }
+    return true;
+  });
+  std::vector<std::vector<Parities>> channels;
+  channels.reserve(groups.size());
+  for (const auto& [group, cases] : groups) channels.emplace_back(cases.begin(), cases.end());
+  std::ranges::sort(channels);
+  return channels;
+}
+
+/// Whether every kept shot leaves even components, by trying each case of each channel. That is as hard as an
+/// exact cover, so it gives up, with false, after about a second.
+bool holds_case_by_case(ErrorParities& errors, size_t postselected) {
+  int64_t work_left = 20'000'000;
+  Parities usual;
+  const std::vector<std::vector<Parities>> channels = channels_of(errors, usual);
+  std::vector<size_t> settled_after(postselected);  // So many channels.
+  for (size_t i = 0; i < channels.size(); ++i) {
+    for (const Parities& error : channels[i]) {
+      for (const uint32_t parity : error) {
+        if (parity < postselected) settled_after[parity] = i + 1;
+      }
+    }
+  }
+  std::set<Parities> sums{usual};
+  for (size_t done = 0;; ++done) {
+    const auto discards = [&](uint32_t each) { return each < postselected && settled_after[each] <= done; };
+    std::erase_if(sums, [&](const Parities& sum) { return std::ranges::any_of(sum, discards); });
+    if (sums.lower_bound({static_cast<uint32_t>(postselected)}) != sums.end()) return false;
+    if (done == channels.size()) return true;
+    std::set<Parities> further;
+    for (const Parities& before : sums) {
+      for (Parities sum : channels[done]) {
+        sum.insert(sum.end(), before.begin(), before.end());
+        work_left -= 10 + std::ssize(sum);
+        if (work_left < 0) return false;
+        cancel_pairs(sum);
+        further.insert(std::move(sum));
+      }
+    }
+    sums.merge(further);
+  }
+}
+
 }  // namespace
 
 bool corrects_all_errors(const Device& device, std::span<const uint64_t> postselected) {
@@ -104,6 +157,7 @@ bool corrects_all_errors(const Device& device, std::span<const uint64_t> postsel
   if (errors.all_of(
           [&](const Parities& parities, Group) { return std::ranges::none_of(parities, is_component); }))
     return true;
+  if (postselected.empty()) return false;
 
   // A detector that only one group flips is its herald. A kept shot's fault flips just those that usually
   // fire.
@@ -129,7 +183,7 @@ bool corrects_all_errors(const Device& device, std::span<const uint64_t> postsel
 
   // Gaussian elimination of the postselected detectors. The earliest goes first, so sums stay near one round.
   std::vector<Parities> by_first(postselected.size());
-  return errors.all_of([&](Parities& sum, Group group) {
+  const bool holds_for_any_set = errors.all_of([&](Parities& sum, Group group) {
     if (!may_be_kept(sum, group)) return true;
     while (!sum.empty() && !is_component(sum[0])) {
       Parities& known = by_first[sum[0]];
@@ -139,6 +193,7 @@ bool corrects_all_errors(const Device& device, std::span<const uint64_t> postsel
     }
     return sum.empty();
   });
+  return holds_for_any_set || holds_case_by_case(errors, postselected.size());
 }
 
 }  // namespace seamgrid
