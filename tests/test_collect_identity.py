@@ -9,6 +9,7 @@ import sys
 import types
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -140,6 +141,14 @@ def test_no_metadata_costs_a_sweep_its_counts(tmp_path: Path, metadata: dict[str
     )
     assert (tmp_path / "stats.csv").stat().st_size < 128 << 10, "sinter reads no longer field"
     assert (row.shots, row.json_metadata) == (100, metadata)
+
+
+def test_each_key_of_long_metadata_is_checked_only_a_few_times(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("seamgrid._core.check_metadata", check := Mock(wraps=seamgrid._core.check_metadata))
+    metadata = {f"key {i}": "x" * 30 for i in range(4000)}
+    (row,) = seamgrid.collect([sinter.Task(circuit=vote(0.1), json_metadata=metadata)], max_shots=100)
+    assert row.json_metadata == metadata
+    assert 4000 < sum(call.args[0].count("key ") for call in check.call_args_list) < 20 * 4000
 
 
 def test_a_channel_may_sum_to_one() -> None:

@@ -95,6 +95,18 @@ def test_check_compares_the_models_with_the_users_limit(tmp_path: Path, cluster:
     assert "--model_mib" in checked(sweep, cluster.file).stderr
 
 
+def test_check_and_the_nodes_agree_on_models_in_several_cells(
+    tmp_path: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    """Together they take a little more than the limit, and each cell has about half."""
+    cluster = make_cluster(6, "--replicas", 3)
+    cluster.run("user", "limit", "ada", "--model_mib", 1)
+    noises = [0.001 + point * 1e-5 for point in range(12)]
+    stream = {"user": "ada", "distance": 5, "p_bulk": noises, "rounds_per_shot": 9, "rate": 100}
+    sweep = Sweep(tmp_path, {**stream, "max_shots": 2})
+    assert checked(sweep, cluster.file).returncode == sweep.start(cluster, "--plots=false").wait()
+
+
 def test_check_compares_the_windows_with_the_users_room(tmp_path: Path, cluster: Cluster) -> None:
     stream = {"user": "ada", "distance": 15, "p_bulk": 0.003, "rounds_per_shot": 45, "rate": 100}
     one, many = (Sweep(tmp_path / str(n), {**stream, "count": n}, seconds=2) for n in (1, 100))
