@@ -1,0 +1,15 @@
+"""A row of sinter's gets the rate per round of its two observables, though it doesn't say how many it has."""
+
+import json
+import os
+import sinter
+from common import TMP, command
+
+SHOTS, ROUNDS, FLIP = 10**8, 100, 0.002
+each = (1 - (1 - 2 * FLIP) ** ROUNDS) / 2
+metadata = {"d": 3, "rounds": ROUNDS} | ({"observables": 2} if os.environ.get("CONTROL") else {})
+row = sinter.TaskStats("a", "x", metadata, shots=SHOTS, errors=round(SHOTS * (1 - (1 - each) ** 2)))
+(TMP / "a.csv").write_text(f"{sinter.CSV_HEADER}\n{row.to_csv_line()}\n")
+(point,) = json.loads(command("analyze", "a.csv", "--json").stdout)["points"]
+truth = 1 - (1 - FLIP) ** 2
+assert abs(point["per_round"]["value"] / truth - 1) < 0.01, f"{point['per_round']} for {truth}"
