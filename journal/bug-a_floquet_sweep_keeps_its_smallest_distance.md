@@ -15,4 +15,4 @@ The first fix trusted any label for version 4, since labels came with it. But la
 
 **Test.** `test_one_releases_family_has_one_curve_whatever_its_names`.
 
-**Cost.** The rows keep their two names, so sinter's plots still show both. So does `analyze` for the bare rows of a run with a `seed`.
+**Cost.** The rows keep their two names, so sinter's plots still show both. So did `analyze` for the bare rows of a run with a `seed`, until [rows said which release named them](bug-bare_rows_of_other_lengths_share_no_curve.md) (`test_a_seeded_familys_bare_rows_have_one_curve`).

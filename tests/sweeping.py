@@ -20,8 +20,10 @@ def _toml(value: object) -> str:
 
 
 def bins(row: sinter.TaskStats) -> Counter[str]:
-    """Its `custom_counts` without the labels of its runs."""
-    return Counter({key: count for key, count in row.custom_counts.items() if not key.startswith("run:")})
+    """Its `custom_counts` without the labels of its runs, and its file's length."""
+    return Counter(
+        {key: n for key, n in row.custom_counts.items() if not key.startswith(("run:", "length:"))}
+    )
 
 
 class Sweep:

@@ -11,7 +11,7 @@ import stim
 
 from floquet import floquet
 from harness import release
-from seamgrid import Error
+from seamgrid import Error, collect
 from seamgrid._merge import read_points
 from seamgrid.sinter import decoders
 from sweeping import Sweep
@@ -201,3 +201,25 @@ def test_a_shared_seed_shows_no_shared_release(tmp_path: Path) -> None:
     with (new.out / "stats.csv").open("a") as stats:
         stats.write((old.out / "stats.csv").read_text().partition("\n")[2])
     assert fitted(new.out) == fitted(write(tmp_path / "bare.csv", new.stats())) == []
+
+
+def test_a_seeded_familys_bare_rows_have_one_curve(tmp_path: Path) -> None:
+    circuits = {d: floquet(d, 3, 0.002, 1) for d in (3, 6)}
+    sweep = of_sizes(tmp_path, circuits)
+    sweep.run(None, "--plots=false", "--seed", 1)
+    assert len({row.decoder for row in sweep.stats()}) == 2
+    assert fitted(write(tmp_path / "bare.csv", sweep.stats())) == [[3, 6]]
+    tasks = [sinter.Task(circuit=circuit, json_metadata={"d": d}) for d, circuit in circuits.items()]
+    rows = collect(tasks, decoders=["correlated", "plain"], max_errors=20, seed=1)
+    assert fitted(write(tmp_path / "collected.csv", rows)) == [[3, 6], [3, 6]]
+
+
+def test_a_row_that_got_an_earlier_name_joins_no_later_curve(tmp_path: Path) -> None:
+    """A directory of 0.3.0 gives its own name to the rows that are appended to it."""
+    sweep = of_sizes(tmp_path, {d: floquet(d, 2, 0.005, 3) for d in (6, 9)})
+    sweep.run(None, "--plots=false", "--seed", 1)
+    first, second = sweep.stats()
+    assert fitted(write(tmp_path / "a.csv", [first, second])) == [[6, 9]]
+    assert (
+        fitted(write(tmp_path / "b.csv", [first.with_edits(decoder="seamgrid-correlated-2"), second])) == []
+    )

@@ -1,9 +1,12 @@
 """What a source's runs and labels show of each point, beyond its metadata."""
 
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
+
+import sinter
 
 # Releases, by their minor numbers. This one first matched Floquet codes, under the name of the old rule.
 MATCHING_RELEASE = 3
@@ -11,6 +14,7 @@ MATCHING_RELEASE = 3
 NAMING_RELEASE = 4
 _RULES_OF_RELEASE = {MATCHING_RELEASE - 1: 2, MATCHING_RELEASE: 4, NAMING_RELEASE: 6}
 _LEAST_FRESH_SEED = 2**32
+_LENGTH = re.compile("length:(.*):([0-9]{1,20}):([0-9]{1,20})")
 
 
 @dataclass(frozen=True)
@@ -33,20 +37,39 @@ class History:
         return max(self.releases, default=MATCHING_RELEASE) < MATCHING_RELEASE
 
 
+def _of_release(release: int) -> History:
+    return History(frozenset({release}), _RULES_OF_RELEASE[release])
+
+
 def _of_run(record: Mapping[str, Any]) -> History:
     is_early = record.get("versions", {}).get("seamgrid", "").startswith(("0.1.", "0.2."))
-    release = NAMING_RELEASE if "entries" in record else MATCHING_RELEASE - is_early
-    return History(frozenset({release}), _RULES_OF_RELEASE[release])
+    return _of_release(NAMING_RELEASE if "entries" in record else MATCHING_RELEASE - is_early)
+
+
+def stated_by(row: sinter.TaskStats) -> History | None:
+    """A file's row repeats its entry in run.json. That holds only under the name that the row had then."""
+    for key in row.custom_counts:
+        if (stated := _LENGTH.fullmatch(key)) and stated[1] == row.decoder:
+            return _of_release(NAMING_RELEASE) | History(repeats=int(stated[2]), steps=int(stated[3]))
+    return None
+
+
+def stating(row: sinter.TaskStats, history: History | None) -> sinter.TaskStats:
+    """Adds the count for `stated_by`, unless an earlier release may have named a rule that it compares."""
+    if not history or history.releases != {NAMING_RELEASE}:
+        return row
+    key = f"length:{row.decoder}:{history.repeats}:{history.steps}"
+    return row.with_edits(custom_counts=row.custom_counts | Counter({key: row.shots}))
 
 
 def histories(
     records: Iterable[Mapping[str, Any]],
-    rows: Iterable[tuple[str, int, set[str]]],
+    rows: Iterable[tuple[str, int, set[str], History | None]],
     own: Mapping[str, Container[str]],
 ) -> dict[str, History]:
     """By `strong_id`. `records` are run.json's, and `own` has the runs of those that counted each point.
 
-    A row is its id, its version and its labels' runs.
+    A row is its id, its version, its labels' runs and what is `stated_by` it.
     """
     found: dict[str, History] = defaultdict(History)
     of_run = {}
@@ -57,7 +80,9 @@ def histories(
                 repeats=entry.get("repeats", 0), steps=entry.get("steps", 0)
             )
     by_run = defaultdict(set)
-    for strong_id, version, labels in rows:
+    for strong_id, version, labels, stated in rows:
+        if stated:
+            found[strong_id] |= stated
         if not labels:
             found[strong_id] |= History(frozenset({MATCHING_RELEASE - 1}))
         for label in labels:

@@ -6,6 +6,7 @@ from collections import Counter
 
 import sinter
 
+from seamgrid._history import stated_by, stating
 from seamgrid._sources import labels_of
 
 
@@ -34,7 +35,7 @@ def row_of_rival(row: sinter.TaskStats, name: str) -> sinter.TaskStats:
     if its["itemized"] == its["shots"]:  # Counts of only some shots would pass for a lower rate.
         counts.update({part: count for part, count in its.items() if re.fullmatch(r"L\d+", part)})
     counts.update(_labels_for(row, its["shots"] + discards))
-    return sinter.TaskStats(
+    rival = sinter.TaskStats(
         strong_id=hashlib.sha256(f"{row.strong_id} {name}".encode()).hexdigest(),
         decoder=name,
         json_metadata=row.json_metadata,
@@ -43,3 +44,4 @@ def row_of_rival(row: sinter.TaskStats, name: str) -> sinter.TaskStats:
         discards=discards,
         custom_counts=+counts,
     )
+    return stating(rival, stated_by(row))

@@ -16,7 +16,7 @@ from typing import Any
 import sinter
 
 from seamgrid import _core
-from seamgrid._history import History, histories
+from seamgrid._history import History, histories, stated_by
 from seamgrid._points import Point, version_of
 
 # A sweep's row has the shots of a run from the first number up to the second.
@@ -86,7 +86,7 @@ def read_source(path: Path) -> Source:
             histories(
                 records,
                 (
-                    (key, version_of(row.decoder), {run for run, *_ in labels_of(row)})
+                    (key, version_of(row.decoder), {run for run, *_ in labels_of(row)}, stated_by(row))
                     for key, alike in rows.items()
                     for row in alike
                 ),

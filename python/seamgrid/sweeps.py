@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import sinter
 
 from seamgrid._core import RULE_VERSION, Error
+from seamgrid._history import stating
 from seamgrid._kept_tasks import WORKLOAD
 from seamgrid._points import Interval
 from seamgrid._program import run_program
@@ -75,7 +76,11 @@ def _without_shots(entry: Entry) -> sinter.TaskStats:
 
 def _rows(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
     """One for each entry. A user's own workload has none, and gets all of the directory's."""
-    rows = {strong_id: reduce(add, alike) for strong_id, alike in read_source(out).rows.items()}
+    source = read_source(out)
+    rows = {strong_id: reduce(add, alike) for strong_id, alike in source.rows.items()}
+    for strong_id, row in rows.items():
+        if isinstance(row.json_metadata, dict) and "noise_id" in row.json_metadata:
+            rows[strong_id] = stating(row, source.histories[strong_id])
     if not entries:
         return sorted(rows.values(), key=lambda row: row.decoder)
     return [

@@ -41,6 +41,20 @@ constexpr std::array kFigures{"error_rates.png",
                               "analysis/against_discards.png",
                               "analysis/against_discards.pdf"};
 
+/// Rows are often passed on without their directory, so they repeat what its run.json knows of their files.
+void note_lengths(const nlohmann::json& runs, Tallies& tallies) {
+  if (!runs.contains("runs")) return;
+  for (const auto& run : runs["runs"]) {
+    if (!run.contains("entries")) continue;
+    for (const auto& entry : run["entries"]) {
+      const auto point = tallies.points.find(entry.value("strong_id", ""));
+      if (point == tallies.points.end() || !point->second.metadata.contains("noise_id")) continue;
+      point->second.measured_length =
+          fmt::format("{}:{}", entry.value("repeats", uint64_t{0}), entry.value("steps", uint64_t{0}));
+    }
+  }
+}
+
 }  // namespace
 
 OutDirectory::OutDirectory(const Path& path) {
@@ -157,6 +171,8 @@ void OutDirectory::write_tallies(const Tallies& tallies) {
 
 void OutDirectory::write_stats(Tallies& tallies, Rows rows) {
   write_tallies(tallies);  // First, so that no row has more than they do.
+  note_lengths(nlohmann::json::parse(read_file(path() / kRunsFile), nullptr, /*allow_exceptions=*/false),
+               tallies);
   const auto plan = [&](std::string_view text) { return listing_of(parse_stats(text), tallies); };
   tallies.add_up(update_stats(plan, rows).others);
   for (auto& [strong_id, own] : tallies.own) note_listed(own);

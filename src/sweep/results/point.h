@@ -30,6 +30,8 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// If its rate is estimated. Invariant: it then has no shots, and never shares its id with a point that
   /// has.
   SplitTally split;
+  /// For a file's rows, "REPEATS:STEPS" if run.json has an entry for it. It isn't stored.
+  std::string measured_length;
 
   bool is_estimated() const;
   /// The `decoder` of results in format version 1. Later ones add the rule's version.

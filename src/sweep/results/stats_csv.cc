@@ -244,6 +244,8 @@ StatsRow StatsRow::of(const SweepPoint& point, const Tally& tally, std::vector<S
     }
   }
   for (const auto& [key, count] : tally.versus_items) counts[fmt::format("{}{}", kVersus, key)] = count;
+  if (!point.measured_length.empty())
+    counts[fmt::format("length:{}:{}", point.decoder, point.measured_length)] = tally.shots;
   for (const ShotLabel& label : labels) counts[key_of(label)] = label.shots;
   return {.tally = tally,
           .labels = std::move(labels),
