@@ -81,17 +81,21 @@ void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster
 }
 
 void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) {
-  const auto unknown = std::ranges::find_if(cluster.nodes, [&](const Member& node) {
-    return !catalog.members.contains(node.id) && !catalog.has_removed(node.id);
-  });
-  if (unknown == cluster.nodes.end()) return;
+  std::set<NodeId> unknown;
+  for (const Member& node : cluster.nodes) {
+    if (!catalog.members.contains(node.id) && !catalog.has_removed(node.id)) unknown.insert(node.id);
+  }
+  if (unknown.empty()) return;
+  // The catalog has forgotten the machines that never came, and those that release 0.2.0 removed.
+  const bool has_later_members = catalog.members.upper_bound(*unknown.rbegin()) != catalog.members.end();
+  if (has_later_members && 2 * unknown.size() < cluster.nodes.size()) return;
   const size_t listed = std::ranges::count_if(
       cluster.nodes, [&](const Member& node) { return catalog.members.contains(node.id); });
   if (2 * listed > catalog.members.size()) return;
   throw Unavailable(
       "its cluster file lacks half of the members, and has node {}, which the catalog doesn't know; use the "
       "present file, and after a restore run `seamgrid recover`",
-      unknown->id);
+      *unknown.begin());
 }
 
 void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self, bool is_copy) {
