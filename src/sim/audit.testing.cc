@@ -137,29 +137,36 @@ std::vector<NodeId> voters_of(Cluster& cluster) {
   return voters;
 }
 
-bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes) {
-  const auto pairs_in = [&](uint32_t set) {
+bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes, const std::set<NodeId>& shunned) {
+  const auto flaws_of = [&](uint32_t set) {
+    size_t of_shunned = 0;
     size_t pairs = 0;
     for (size_t one = 0; one < file.nodes.size(); one++) {
+      of_shunned += (set >> one & 1) != 0 && shunned.contains(file.nodes[one].id);
       if ((set >> one & 1) == 0 || file.nodes[one].rack.empty()) continue;
       for (size_t other = 0; other < one; other++)
         pairs += (set >> other & 1) != 0 && file.nodes[one].rack == file.nodes[other].rack;
     }
-    return pairs;
+    return std::pair(of_shunned, pairs);
   };
   SG_CHECK(file.nodes.size() <= 20);
   uint32_t own = 0;
   for (const NodeId node : nodes)
     own |= 1U << (std::ranges::find(file.nodes, node, &Member::id) - file.nodes.begin());
-  const size_t pairs = pairs_in(own);
-  for (uint32_t set = 0; pairs != 0 && set < 1U << file.nodes.size(); set++) {
-    if (std::popcount(set) == std::popcount(own) && pairs_in(set) < pairs) return false;
+  const auto flaws = flaws_of(own);
+  for (uint32_t set = 0; flaws != flaws_of(0) && set < 1U << file.nodes.size(); set++) {
+    if (std::popcount(set) == std::popcount(own) && flaws_of(set) < flaws) return false;
   }
   return true;
 }
 
 bool voters_are_spread(Cluster& cluster) {
-  return etcd_is_whole(cluster) && is_spread(cluster.file, voters_of(cluster));
+  if (!etcd_is_whole(cluster)) return false;
+  std::set<NodeId> drained;
+  for (const auto& [id, member] : newest_catalog(cluster).members) {
+    if (member.draining) drained.insert(id);
+  }
+  return is_spread(cluster.file, voters_of(cluster), drained);
 }
 
 bool streams_are_spread(Cluster& cluster) {

@@ -20,7 +20,9 @@ bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool 
 /// The nodes that vote, by the etcd that has got furthest.
 std::vector<NodeId> voters_of(Cluster& cluster);
 /// Whether no other set of as many nodes has fewer pairs in one rack, by the cluster file and brute force.
-bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes);
+/// Having fewer of `shunned` counts first.
+bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes,
+               const std::set<NodeId>& shunned = {});
 bool voters_are_spread(Cluster& cluster);
 /// And none is moving.
 bool streams_are_spread(Cluster& cluster);

@@ -129,6 +129,25 @@ TEST(Voters, CountOnNoDrainedMachine) {
   }
 }
 
+TEST(Voters, DrainedMachinesHandTheirVotesOn) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 6); seed++) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed,
+                    {.nodes = 7, .replicas = seed % 3 == 0 ? 3U : 0U, .racks = seed % 2 == 0 ? 3U : 0U});
+    cluster.found();
+    const std::vector<NodeId> drained = worst_minority(cluster);
+    for (const NodeId id : drained) cluster.change(DrainNode{id});
+    cluster.await(120s, "all four at work to be among five voters", [&] {
+      std::vector<NodeId> voters = voters_of(cluster);
+      return voters.size() == 5 &&
+             std::erase_if(voters, [&](NodeId id) { return std::ranges::count(drained, id) != 0; }) == 1;
+    });
+    await_all_voters(cluster);
+    for (const NodeId id : drained) cluster.server(id).lose_power();
+    cluster.change(LimitUser{.name = "ada", .streams = 1});
+  }
+}
+
 TEST(Voters, FollowReplicasOnceEveryNodeHasRestartedWithIt) {
   for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 1); seed++) {
     SCOPED_TRACE(seed);

@@ -82,11 +82,14 @@ size_t spares(const Observation& seen) {
   return std::ranges::count_if(seen.nodes, [&](NodeId node) { return could_join(seen, node); });
 }
 
-/// How many spares come before this node for a free place. Those that spread the voters best are first.
+/// How many spares come before this node for a free place. Those that spread the voters best are first,
+/// and drained ones last.
 size_t spares_before(const Observation& seen, NodeId self) {
   const std::vector<NodeId> voting = voting_nodes(*seen.membership);
   std::vector<NodeId> order = in_turn({seen.nodes.begin(), seen.nodes.end()}, seen.topology);
-  std::ranges::stable_sort(order, {}, [&](NodeId node) { return seen.topology.added_by(node, voting); });
+  std::ranges::stable_sort(order, {}, [&](NodeId node) {
+    return std::pair(seen.draining.contains(node), seen.topology.added_by(node, voting));
+  });
   return std::count_if(order.begin(), std::ranges::find(order, self),
                        [&](NodeId node) { return could_join(seen, node); });
 }
@@ -188,8 +191,19 @@ std::vector<NodeId> in_turn(std::vector<NodeId> nodes, const Topology& topology)
 }
 
 std::optional<RaftMember> voter_displaced_by(NodeId node, const std::vector<RaftMember>& membership,
-                                             const Topology& topology) {
-  const std::optional<NodeId> displaced = topology.displaced_by(node, voting_nodes(membership));
+                                             const Topology& topology, const std::set<NodeId>& draining) {
+  const std::vector<NodeId> voting = voting_nodes(membership);
+  if (std::ranges::binary_search(voting, node)) return std::nullopt;
+  const auto weakness = [&](const std::vector<NodeId>& nodes) {
+    return std::pair(std::ranges::count_if(nodes, [&](NodeId id) { return draining.contains(id); }),
+                     topology.is_flat() ? Crowding() : topology.of(nodes));
+  };
+  std::optional<NodeId> displaced;
+  auto least = weakness(voting);
+  for (const NodeId voter : voting | std::views::reverse) {
+    if (const auto after = weakness(swapped(voting, voter, node)); after < least)
+      std::tie(least, displaced) = std::pair(after, voter);
+  }
   if (!displaced) return std::nullopt;
   return *std::ranges::find(membership, displaced, &RaftMember::node);
 }
@@ -305,8 +319,11 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
       return {Kind::kRemove, member.id};
   }
   // All name the same one, so no more go than must.
-  if (voters(seen) > seen.most_voters && all_serve(seen) && seen.membership->back() != own)
-    return {Kind::kRemove, seen.membership->back().id};
+  const RaftMember surplus = std::ranges::max(*seen.membership, {}, [&](const RaftMember& member) {
+    return std::pair(member.node && seen.draining.contains(*member.node), member.id);
+  });
+  if (voters(seen) > seen.most_voters && all_serve(seen) && surplus != own)
+    return {Kind::kRemove, surplus.id};
   return {Kind::kNone};
 }
 
@@ -331,7 +348,7 @@ MembershipAction MembershipRules::as_learner(const Observation& seen, const Raft
       blocked_by_ && std::ranges::count(*seen.membership, *blocked_by_, &RaftMember::id) == 0;
   const bool has_room = has_free_place(seen);
   const auto displaced = voters(seen) == wanted_voters(seen)
-                             ? voter_displaced_by(self_, *seen.membership, seen.topology)
+                             ? voter_displaced_by(self_, *seen.membership, seen.topology, seen.draining)
                              : std::nullopt;
   if (unblocked || seen.store == StoreCheck::kDamaged || (!has_room && !displaced) ||
       idle_for(seen, own) >= kLearnerLimit) {
@@ -420,7 +437,8 @@ void MembershipRules::track_members(const Observation& seen) {
   short_since_ = is_short ? std::optional(short_since_.value_or(seen.now)) : std::nullopt;
 
   if (seen.now - std::exchange(last_look_, seen.now) > kViewLifetime) could_spread_since_.reset();
-  const bool could_spread = seen.membership && voter_displaced_by(self_, *seen.membership, seen.topology);
+  const bool could_spread =
+      seen.membership && voter_displaced_by(self_, *seen.membership, seen.topology, seen.draining);
   could_spread_since_ = could_spread ? std::optional(could_spread_since_.value_or(seen.now)) : std::nullopt;
 }
 

@@ -41,9 +41,10 @@ struct Observation {
 
 /// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.
 std::vector<NodeId> in_turn(std::vector<NodeId> nodes, const Topology& topology);
-/// The voter whose place this node should take, since they would then be less crowded.
+/// The voter whose place this node should take, since fewer would then be drained, and so liable to be
+/// switched off, or else they would be less crowded.
 std::optional<RaftMember> voter_displaced_by(NodeId node, const std::vector<RaftMember>& membership,
-                                             const Topology& topology);
+                                             const Topology& topology, const std::set<NodeId>& draining);
 
 struct MembershipAction {
   enum class Kind : uint8_t {

@@ -101,6 +101,16 @@ Topology EtcdSupervisor::topology() const {
              : Topology();
 }
 
+// Earlier programs would take back the places that they lost for being drained.
+std::set<NodeId> EtcdSupervisor::draining_nodes() const {
+  std::set<NodeId> draining;
+  if (!quorum_ || quorum_->head.version < ClusterVersion::k5) return draining;
+  for (const auto& [id, node] : nodes_) {
+    if (node.draining) draining.insert(id);
+  }
+  return draining;
+}
+
 // An alarm for damage stops reads too, so it shows as a lost quorum.
 void EtcdSupervisor::keep_etcd_up() {
   if (!server_.running() || learning_) is_full_ = false;
@@ -131,7 +141,8 @@ bool EtcdSupervisor::is_at_rest() {
     return false;
   }
   if (std::ranges::count(membership, std::optional(self_.id), &RaftMember::node) == 0) {
-    return !server_.has_data() && !server_.running() && !voter_displaced_by(self_.id, membership, topology());
+    return !server_.has_data() && !server_.running() &&
+           !voter_displaced_by(self_.id, membership, topology(), draining_nodes());
   }
   if (quorum_->endpoint.id != self_.id) return false;
   try {
@@ -225,11 +236,9 @@ MembershipAction EtcdSupervisor::decide() {
                    .store = store_,
                    .strangers = strangers_,
                    .topology = topology(),
-                   .most_voters = most_voters_};
-  for (const auto& [id, node] : nodes_) {
-    seen.nodes.insert(id);
-    if (node.draining) seen.draining.insert(id);
-  }
+                   .most_voters = most_voters_,
+                   .draining = draining_nodes()};
+  for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
   for (const auto& [id, report] : *answers_) {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
   }

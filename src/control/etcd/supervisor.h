@@ -97,6 +97,7 @@ class EtcdSupervisor {
   /// Its place in `turns`.
   size_t rank() const;
   Topology topology() const;
+  std::set<NodeId> draining_nodes() const;
   void keep_etcd_up();
   bool may_stand_by() const;
   void look();
