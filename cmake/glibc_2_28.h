@@ -34,30 +34,24 @@ inline void closefrom(int first) {
   close(list);
 }
 
-// These two are the system's own from glibc 2.30 on. Before that, a condition can only go by the wall clock.
+inline bool deadline_has_passed(clockid_t clock, const timespec* deadline) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return now.tv_sec != deadline->tv_sec ? now.tv_sec > deadline->tv_sec : now.tv_nsec >= deadline->tv_nsec;
+}
+
+// These two are the system's own from glibc 2.30 on. Its earlier waits go by the wall clock, so these poll.
 
 inline int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
   static const auto own = reinterpret_cast<decltype(&sem_clockwait)>(dlsym(RTLD_NEXT, "sem_clockwait"));
   if (own != nullptr) return own(semaphore, clock, deadline);
   constexpr timespec kNap{0, 20'000};  // Its one caller waits for a few milliseconds at most.
-  for (timespec now{}; sem_trywait(semaphore) != 0; nanosleep(&kNap, nullptr)) {
-    clock_gettime(clock, &now);
-    if (now.tv_sec != deadline->tv_sec ? now.tv_sec < deadline->tv_sec : now.tv_nsec < deadline->tv_nsec)
-      continue;
+  for (; sem_trywait(semaphore) != 0; nanosleep(&kNap, nullptr)) {
+    if (!deadline_has_passed(clock, deadline)) continue;
     errno = ETIMEDOUT;
     return -1;
   }
   return 0;
-}
-
-inline timespec by_wall_clock(clockid_t clock, const timespec* deadline) {
-  constexpr long kSecond = 1'000'000'000;
-  timespec own{};
-  timespec wall{};
-  clock_gettime(clock, &own);
-  clock_gettime(CLOCK_REALTIME, &wall);
-  const long nanoseconds = kSecond + deadline->tv_nsec - own.tv_nsec + wall.tv_nsec;
-  return {deadline->tv_sec - own.tv_sec + wall.tv_sec - 1 + nanoseconds / kSecond, nanoseconds % kSecond};
 }
 
 #define _GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT 1
@@ -66,6 +60,9 @@ inline int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mu
   static const auto own =
       reinterpret_cast<decltype(&pthread_cond_clockwait)>(dlsym(RTLD_NEXT, "pthread_cond_clockwait"));
   if (own != nullptr) return own(condition, mutex, clock, deadline);
-  const timespec end = by_wall_clock(clock, deadline);
-  return pthread_cond_timedwait(condition, mutex, &end);
+  constexpr timespec kNap{0, 1'000'000};
+  pthread_mutex_unlock(mutex);
+  nanosleep(&kNap, nullptr);
+  pthread_mutex_lock(mutex);
+  return deadline_has_passed(clock, deadline) ? ETIMEDOUT : 0;  // Any wait may wake for no reason.
 }

@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <ctime>
+#include <thread>
 
 static int read_clock(clockid_t clock, timespec* time) {
   clock_gettime(clock, time);
@@ -43,7 +44,20 @@ int main(int count, char** /*arguments*/) {
   pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
   pthread_mutex_lock(&mutex);
   const auto on_condition = [&](const timespec* deadline) {
-    return pthread_cond_clockwait(&condition, &mutex, CLOCK_MONOTONIC, deadline) == ETIMEDOUT;
+    bool is_signalled = false;
+    const std::jthread signaller([&] {
+      pthread_mutex_lock(&mutex);
+      is_signalled = true;
+      pthread_cond_signal(&condition);
+      pthread_mutex_unlock(&mutex);
+    });
+    const timespec much_later{deadline->tv_sec + 600, 0};
+    int result = 0;  // POSIX lets any wait wake for no reason.
+    while (result == 0)
+      result =
+          pthread_cond_clockwait(&condition, &mutex, CLOCK_MONOTONIC, is_signalled ? deadline : &much_later);
+    pthread_mutex_unlock(&mutex);
+    return is_signalled && result == ETIMEDOUT;
   };
   return (count > 1 ? lasts_until_its_deadline(on_condition) : lasts_until_its_deadline(on_semaphore)) ? 0
                                                                                                        : 1;
