@@ -181,6 +181,10 @@ void LocalCluster::make_data_dir_for_owner(const ClusterFile& cluster, NodeId id
   std::filesystem::permissions(data_dir(id), std::filesystem::perms::owner_all);
   if (lchown(data_dir(id).c_str(), owned.st_uid, owned.st_gid) != 0)
     throw_errno("can't give away " + data_dir(id).string());
+  if (std::filesystem::exists(log(id))) return;
+  const Fd new_log = open_file(log(id), O_WRONLY | O_CREAT | O_EXCL, 0600);
+  if (fchown(new_log.get(), owned.st_uid, owned.st_gid) != 0)
+    throw_errno("can't give away " + log(id).string());
 }
 
 void LocalCluster::up(const LocalClusterOptions& options) const {
