@@ -22,4 +22,4 @@ The same tester showed a longer history and then wiped it, after the producer ha
 
 **Cost:** Two integers in a stream's saved state. A stream's generations last for about 4,000 such recoveries.
 
-**Limit:** Old disks that nobody finds old, or that have since rejoined through other voters, take the returning promise as before.
+Old disks that nobody finds old, or that have since rejoined through other voters, don't leap. There [the returning replica yields](bug-a_late_return_after_a_restore_fences_no_live_client.md).

@@ -148,8 +148,13 @@ bool Learner::take_progress(Replica& replica, const Summary& other) {
   };
   const bool will_yield = other.standing == Standing::kLost && other.resumption > votes.resumption &&
                           outlasts(replica.summary(), other);
-  if (!will_yield) raise(votes.promised, other.promised);
-  if (other.cursor) raise(votes.cursor.promised, other.cursor->promised);
+  // Its clients may be from before a restore, which it finds out as it rejoins.
+  const bool may_yield = replica.standing == Standing::kVoter && other.standing != Standing::kVoter;
+  const bool heeds_cursor =
+      other.cursor && (!may_yield || furthest_read(other) > votes.cursor.cursor.progress);
+  if (!will_yield && (!may_yield || other.end.index >= replica.commit()))
+    raise(votes.promised, other.promised);
+  if (heeds_cursor) raise(votes.cursor.promised, other.cursor->promised);
   if (replica.holds(other.commit)) store_.commit(replica, other.commit.index);
   if (replica.commit() >= replica.peers_commit.first)
     replica.peers_commit = {other.commit.index, host_.now()};
@@ -159,7 +164,7 @@ bool Learner::take_progress(Replica& replica, const Summary& other) {
       store_.make_room(replica, other.released.first_needed);
     return grew;
   }
-  if (other.cursor) {
+  if (heeds_cursor) {
     SavedCursor lesser = other.cursor->cursor;
     // One that is behind a release is out of date, or from another history: no match for one that isn't.
     const bool accepts_losses = rejoin_.accepts_losses(replica.id);

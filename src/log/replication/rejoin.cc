@@ -23,6 +23,36 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
+/// An owner writes only after a quorum's promise, and `voters` meet every quorum. So if they all lack that
+/// promise, their disks have gone back. Unless this replica has more to give them, their clients go on.
+bool yield_to_owners_of(const std::vector<Summary>& voters, const std::array<Epoch, 2>& when_asked,
+                        Replica& replica) {
+  Epoch promised;
+  Index commit = 0;
+  CursorCopy cursor;
+  for (const Summary& other : voters) {
+    promised = std::max(promised, other.promised);
+    commit = std::max(commit, other.commit.index);
+    if (!other.cursor || replica.contradicts(other)) return false;
+    const Epoch claimed = std::max(cursor.promised, other.cursor->promised);
+    if (other.cursor->version > cursor.version) cursor = *other.cursor;
+    cursor.promised = claimed;
+  }
+  const auto is_forgotten = [&](const Epoch& own, const Epoch& theirs) {
+    return own > theirs && own.owner != theirs.owner && std::ranges::count(when_asked, own) != 0;
+  };
+  Votes& votes = replica.votes;
+  if (commit < replica.end()) return false;
+  const bool drops_producer = is_forgotten(votes.accepted, promised);
+  const bool drops_consumer =
+      is_forgotten(votes.cursor.version.epoch, cursor.promised) &&
+      std::max(votes.released, votes.cursor.cursor.progress) <= cursor.cursor.progress;
+  if (drops_producer) std::tie(votes.promised, votes.accepted) = std::pair(promised, Epoch{});
+  if (drops_consumer)
+    std::tie(votes.cursor.promised, votes.cursor.version) = std::pair(cursor.promised, CursorVersion{});
+  return drops_producer || drops_consumer;
+}
+
 }  // namespace
 
 bool outlasts(const Summary& one, const Summary& other) {
@@ -44,6 +74,7 @@ void Rejoin::ask_afresh(const Replica& replica, Attempt& attempt) {
   attempt.first = replica.first();
   attempt.first_round = replica.start().position().round;
   attempt.end = replica.end();
+  attempt.writers = {replica.votes.accepted, replica.votes.cursor.version.epoch};
   attempt.responses.clear();
   send_requests(replica, attempt);
 }
@@ -561,6 +592,14 @@ void Rejoin::advance(Replica& replica) {
     ask_afresh(replica, attempt);
     return advance(replica);
   }
+  if (has_enough_voters(replica, attempt)) {
+    std::vector<Summary> voters = answers(replica);
+    std::erase_if(voters, [](const Summary& other) { return other.standing != Standing::kVoter; });
+    if (yield_to_owners_of(voters, attempt.writers, replica)) {
+      store_.save_state(replica);
+      return ask_afresh(replica, attempt);  // So that it takes their cursor.
+    }
+  }
   attempt.is_at_odds = voters_went_on(replica, attempt);
   if (attempt.is_at_odds) {
     if (!attempt.accepts_losses) return;
@@ -612,7 +651,9 @@ void Rejoin::advance(Replica& replica) {
     restart_cursor(replica, votes.released);
   note_past(replica, attempt);
   if (is_past_end()) skip_to_cursor(replica);
-  if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
+  const bool is_settled =
+      attempt.accepts_losses && tally(replica, attempt).answered == votes.placement.replicas.size();
+  if (!by_voters && !is_settled && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   votes.resumption = resumption_after(replica, attempt);
   votes.copied = false;

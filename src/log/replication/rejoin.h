@@ -86,6 +86,7 @@ class Rejoin {
     Index first = 0;
     Round first_round = 0;
     Index end = 0;
+    std::array<Epoch, 2> writers;  ///< Of its entries, and of its cursor.
     bool is_at_odds =
         false;            ///< The answers suffice, but the log and the cursor don't fit them or each other.
     bool forked = false;  ///< The replica is whole, and so is another that contradicts it.

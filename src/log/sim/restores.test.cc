@@ -8,6 +8,8 @@ namespace {
 
 class Restore : public Scenario {
  protected:
+  using Scenario::Scenario;
+
   /// Saves a cursor at that round, which starts a shot.
   bool confirm(Round round) {
     Consumer consumer(cluster, stream);
@@ -283,6 +285,8 @@ TEST_F(Restore, BlankReplicasThatARecoveryListsDoNotOutvoteTheIntactOne) {
 /// Nodes 0 and 1 go back to round 7 while node 2 is away, and the stream goes on with other rounds.
 class TwoHistories : public Restore {
  protected:
+  using Restore::Restore;
+
   void SetUp() override {
     for (Node& node : nodes) node.reads = false;
     producer.reset();
@@ -441,6 +445,55 @@ TEST_P(KeptHistory, KeepsItsProducerIfALongerOneShowsAndIsLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Forks, KeptHistory, testing::Values(0, 1));
+
+/// Four of five are put back. The parameters are how many batches the dropped history has of its own, how
+/// many the kept one has, and whether the four have each restarted when the fifth returns.
+struct OrderedRestore : TwoHistories, testing::WithParamInterface<std::tuple<int, int, bool>> {
+  OrderedRestore() : TwoHistories(5, {0, 1, 2, 3, 4}) {}
+};
+
+TEST_P(OrderedRestore, KeepsItsClientsAndKnowsNoneOfTheOthers) {
+  const auto [dropped_batches, kept_batches, restarts] = GetParam();
+  write(dropped_batches, 7);
+  const Survivor<Writer> old = late_producer();
+  for (int openings = 0; openings < 4; ++openings) ASSERT_TRUE(Consumer(cluster, stream).saves());
+  const Epoch dropped = promised_on(4);
+  restore({});
+  for (const NodeId node : {0, 1, 2, 3}) {
+    nodes[node].disk_is_copy = true;
+    restart_with(node, backup[node]);
+  }
+  world.run_for(5s);
+  ASSERT_EQ(doubts(0), std::vector{stream});
+  accept_losses();
+  write(kept_batches, 7);
+  ASSERT_TRUE(reopen());
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  for (NodeId node = 0; restarts && node < 4; ++node) {
+    nodes[node].crash();
+    nodes[node].disk_is_copy = false;
+    nodes[node].start();
+    world.run_for(5s);
+  }
+  nodes[4].start();
+  for (int orders = 0; orders < 3; ++orders) {
+    world.run_for(3s);
+    accept_losses();
+  }
+  ASSERT_TRUE(all_become_whole());
+  world.run_for(10s);
+  EXPECT_TRUE(is_disowned(dropped));
+  ASSERT_FALSE(producer->writer.superseded());
+  EXPECT_TRUE(append(7, 5s));
+  consumer.confirm();
+  EXPECT_TRUE(consumer.saves(5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, OrderedRestore,
+                         testing::Values(std::tuple(0, 0, false), std::tuple(0, 3, false),
+                                         std::tuple(1, 3, false), std::tuple(0, 3, true),
+                                         std::tuple(1, 3, true), std::tuple(0, 0, true)));
 
 TEST_F(TwoHistories, TheCursorOfFewLargeBatchesHidesNoRoundsOfManySmallOnes) {
   write(1, 56);
