@@ -374,6 +374,7 @@ void Rejoin::choose_owners(Replica& replica, const Attempt& attempt) {
     if (!contest.is_outranked || !contest.leads || promised.owner == 0 || !promised.same_owner(accepted))
       return;
     accepted.generation = promised.generation += kGenerationLeap;
+    votes.leapt_owners.push_back(promised.owner);
     store_.save_state(replica);
   };
   leap(writing, votes.promised, votes.accepted);

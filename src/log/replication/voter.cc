@@ -37,7 +37,8 @@ struct Voter {
         !is_opening && !is_coordinators && epoch.owner != promised.owner && epoch.owner != accepted.owner;
     if (!is_stranger && !is_within_reach(epoch, promised)) return Vote{.needs_repair = true};
     if (!is_opening && epoch.owner != promised.owner &&
-        promised.generation > uint64_t{epoch.generation} + kGenerationLeap / 2)
+        promised.generation > uint64_t{epoch.generation} + kGenerationLeap / 2 &&
+        std::ranges::count(replica.votes.leapt_owners, epoch.owner) == 0)
       return Vote{NotHere{epoch}};
     const bool too_late =
         is_opening && epoch.generation == accepted.generation && !epoch.same_owner(accepted);

@@ -52,9 +52,11 @@ struct Votes {
   // The `resumption` at the last opening by a producer, and by a consumer, that this replica took part in.
   uint64_t opened_under = 0;
   uint64_t claimed_under = 0;
+  /// The owners that it has made leap. One that is idle never learns of that, and yet has lost nothing.
+  std::vector<uint64_t> leapt_owners;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
             resumption, gone_back, earlier_replicas, committed_under, kept_from, copied, opened_under,
-            claimed_under)
+            claimed_under, leapt_owners)
 
   Votes without_claims() const {
     return {.placement = placement,
