@@ -106,13 +106,26 @@ def test_the_rate_per_round_of_unequal_observables(tmp_path: Path, cluster_file:
 
 def test_a_seed_repeats_a_point_whatever_its_streams_speeds(tmp_path: Path, cluster_file: Path) -> None:
     def errors(name: str, **slow: object) -> int:
-        stream = {**SMALL, "max_shots": 9001, "count": 2}
+        stream = {**SMALL, "max_shots": 9001, "count": 2, "logged": True}
         sweep = Sweep(tmp_path / name, stream, {**stream, **slow}, seed=3)
         (point,) = sweep.run(None, "--cluster", cluster_file)["points"]
         assert point["shots"] == 9001
         return int(point["errors"])
 
     assert errors("even") == errors("uneven", start_s=1)
+
+
+def test_streams_without_a_clock_have_the_failed_shots_of_an_unlogged_point(
+    tmp_path: Path, cluster_file: Path
+) -> None:
+    def failed_shots(name: str, *flags: object) -> list[str]:
+        sweep = Sweep(tmp_path / name, {**SMALL, "max_shots": 1001, "count": 3}, seed=3)
+        (point,) = sweep.run(None, "--save_failures", 1001, "--failures_format", "01", *flags)["points"]
+        lines = [line for file in sweep.out.glob("failed_shots/*.01") for line in file.read_text().split()]
+        assert len(lines) == point["errors"] > 0
+        return sorted(lines)
+
+    assert failed_shots("local") == failed_shots("logged", "--cluster", cluster_file)
 
 
 def test_a_copy_of_a_running_sweep_leaves_it_alone_even_while_it_is_paused(

@@ -12,4 +12,10 @@ NoiseKey::NoiseKey(std::string_view text) {
   }
 }
 
+NoiseKey NoiseKey::from(Round round) const {
+  NoiseKey later = *this;
+  for (const size_t i : {0, 2}) later.words_[i] += round * RoundRandom::kGolden;
+  return later;
+}
+
 }  // namespace seamgrid

@@ -14,6 +14,8 @@ class NoiseKey {
   /// Different texts give unrelated keys.
   explicit NoiseKey(std::string_view text);
 
+  /// The key whose round 0 is that round of this one.
+  NoiseKey from(Round round) const;
   const std::array<uint64_t, 4>& words() const { return words_; }
 
  private:

@@ -204,7 +204,8 @@ bool run_sweep(const SweepOptions& options) {
   if (workload.seed) discount_repeated_noise(out, run, entries, tallies);
   const OpenRun open_run{run, kGeneratorVersion, options.failures};
   UnloggedCount unlogged(paths.unlogged, open_run, recorder);
-  const std::vector<NamedPlan> plans = plan_streams(paths.logged, open_run, workload.seconds, tallies);
+  std::vector<NamedPlan> plans = plan_streams(paths.logged, open_run, workload.seconds, tallies);
+  deal_unlogged_shots(paths.logged, run, plans, tallies);
   recorder.save();
 
   ProgressText progress_text(plans, workload.seconds);

@@ -81,6 +81,24 @@ ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
           entry.compare_with};
 }
 
+void deal_unlogged_shots(const std::vector<PreparedEntry>& logged, const RunIdentity& run,
+                         std::vector<NamedPlan>& plans, Tallies& tallies) {
+  constexpr Round kUnbounded = Round{1} << 62;  // Streams after such a one keep their own noise.
+  std::map<std::string, Round> dealt;
+  for (const PreparedEntry& entry : logged) {
+    if (needs_log(entry)) dealt[entry.point.strong_id] = kUnbounded;
+  }
+  const std::span streams = std::span(tallies.open_streams).last(plans.size());
+  for (size_t i = 0; i < plans.size(); ++i) {
+    auto& [name, plan, strong_id] = plans[i];
+    Round& first = dealt[strong_id];
+    if (first >= kUnbounded) continue;
+    streams[i].place = first == 0 ? 0 : RunIdentity::kWithinFirstPlace + first;
+    plan.key = run.noise_key(strong_id, streams[i].place);
+    first += std::min(plan.rounds_of(plan.most_shots()), kUnbounded);
+  }
+}
+
 std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {
   if (entries.unlogged.empty()) return describe(workload, entries.logged);
   std::set<std::string> points;

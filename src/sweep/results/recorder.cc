@@ -207,7 +207,7 @@ void Recorder::note_owed(const Appended& appended) {
     const PreparedEntry& entry = *entry_of(key);
     // Such shots are few, and slow to search.
     const bool is_long = work_of_shot(entry.device->model, entry.shot_length) > kMostShotWork;
-    std::map<uint32_t, OwedShots> by_place;
+    std::map<uint64_t, OwedShots> by_place;
     for (const auto& [place, start] : shots) {
       OwedShots& owed = by_place.try_emplace(place, OwedShots{key.second, place}).first->second;
       const ShotSpan shot{start.round, start.shot, 1};

@@ -41,7 +41,7 @@ class Recorder {
 
   using Appended = std::map<PointOfRun, FailedShotsFile>;
   struct Unsaved {
-    uint32_t place = 0;
+    uint64_t place = 0;
     Position start;
   };
 

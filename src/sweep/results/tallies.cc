@@ -99,7 +99,8 @@ void name_rivals(const SweepPoint& point, OwnShots& own) {
 
 }  // namespace
 
-NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) const {
+NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint64_t place) const {
+  if (place >= kWithinFirstPlace) return noise_key(strong_id, 0).from(place - kWithinFirstPlace);
   return NoiseKey(fmt::format("{} {} {} {}", seed, number, strong_id, place));
 }
 

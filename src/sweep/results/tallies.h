@@ -27,8 +27,10 @@ struct RunIdentity {
   uint64_t directory = 0;
   uint64_t lock = 0;  ///< `OutDirectory::lock_id`. 0 up to release 0.3.0.
 
+  /// This place plus a round has the noise of place 0, from that round on.
+  static constexpr uint64_t kWithinFirstPlace = uint64_t{1} << 32;
   /// Shots are added up only within a point, where the run's number and the stream's place differ.
-  NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;
+  NoiseKey noise_key(const std::string& strong_id, uint64_t place) const;
   /// Names its shots in stats.csv. Runs that agree in it draw the same noise, so their shots can't be added.
   std::string label() const;
   /// The `number` in a `label`, or 0.
@@ -38,7 +40,7 @@ struct RunIdentity {
 /// Errors of one stream that are counted, but whose shots no file has yet. They can be found again.
 struct OwedShots {
   std::string strong_id;
-  uint32_t place = 0;
+  uint64_t place = 0;
   uint64_t errors = 0;
   std::vector<ShotSpan> spans;  ///< They are the first errors of these. Empty if nothing says where they lie.
   Round if_length = 0;          ///< Unless it is 0, the spans hold only if shots have this length.
@@ -58,7 +60,7 @@ struct OpenStream {
   std::string run;  ///< Its tag. Invariant: a key of `Tallies::open_runs`.
   StreamName name;
   std::string strong_id;
-  uint32_t place = 0;  ///< Among the run's streams of that point.
+  uint64_t place = 0;  ///< Among the run's streams of that point, or see `kWithinFirstPlace`.
   Tally counted;       ///< What the point's tally already holds of this stream.
 };
 
