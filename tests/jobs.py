@@ -1,6 +1,7 @@
 """Submits jobs, and follows them."""
 
 import json
+import os
 import re
 from pathlib import Path
 from typing import Any
@@ -58,6 +59,15 @@ def generators_of(node_pid: int) -> list[int]:
             return False
 
     return [pid for pid in children(node_pid) if is_generator(pid)]
+
+
+def cpu_seconds(pid: int) -> float:
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 
 
 def leads(cluster: Cluster, node: int) -> bool:

@@ -12,7 +12,7 @@ import pytest
 
 import seamgrid as sg
 from harness import Cluster, is_running, release, wait_until
-from jobs import Job, generators_of
+from jobs import Job, generators_of, peak_mib
 from sweeping import SMALL, Sweep
 from test_catalog_disks import MakeCluster
 from test_room import noisy_model
@@ -61,6 +61,23 @@ def test_a_job_whose_shots_lack_room_goes_on_once_they_have_it(
     wait_until(lambda: job.shots() > [before + 12])
     cluster.run("job", "cancel", job.id)
     assert job.show()["state"] == "cancelled"
+
+
+def test_a_job_that_has_its_room_back_does_not_fail_later(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1)
+    job = Job(cluster, Sweep(tmp_path, WHOLE_SHOTS, seconds=3600))
+    wait_until(lambda: job.show()["started"])
+    lowered = time.monotonic()
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    log = cluster.directory / "node0/jobs/generator.log"
+    wait_until(lambda: "the shot can't be finished" in log.read_text())
+    time.sleep(18)
+    before = job.shots()
+    cluster.run("user", "limit", "default", "--unread_mib", 100)
+    wait_until(lambda: job.shots() > before or job.show()["state"] == "failed")
+    stuck_s = time.monotonic() - lowered
+    time.sleep(20)
+    assert job.show()["state"] == "running" or stuck_s > 30
 
 
 def test_jobs_fail_that_a_lowered_limit_leaves_no_room(make_cluster: MakeCluster, tmp_path: Path) -> None:
@@ -123,6 +140,20 @@ def test_gaps_that_fall_behind_show_as_lag(make_cluster: MakeCluster, tmp_path: 
     entry = {"distance": 21, "modules": [1, 1], "p_bulk": 1e-4, "rounds_per_shot": 21, "rate": 100_000}
     job = Job(make_cluster(1), Sweep(tmp_path, {**entry, "gaps": True, "count": 8}, seconds=3600))
     wait_until(lambda: job.show()["lag_ms"]["max"] > 3000)
+
+
+def test_gaps_keep_to_their_users_memory(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    cluster.run("user", "limit", "default", "--model_mib", 16)
+    # Each of the user's threads for gaps still takes the memory of one stream, which is 25 MB.
+    threads = 1 + len(os.sched_getaffinity(0)) // 4
+    noises = [1e-4 + 1e-6 * point for point in range(24 + 2 * threads)]
+    entry = {"distance": 5, "p_bulk": noises, "p_seam": 1e-3, "rounds_per_shot": 3500, "gaps": True}
+    endless = {**SMALL, "rate": 0.001, "stop_s": 10**6}  # The generator lasts as long as the job.
+    job = Job(cluster, Sweep(tmp_path, {**entry, "rate": 3500, "max_shots": 2}, endless))
+    wait_until(lambda: job.shots().count(2) == len(noises))
+    (generator,) = generators_of(cluster.node(0)["pid"])
+    assert peak_mib(generator) < 300 + 50 * threads
 
 
 def test_a_window_too_large_for_the_reference_is_not_compared(

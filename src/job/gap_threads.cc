@@ -6,7 +6,7 @@ namespace seamgrid {
 
 std::shared_ptr<GapThreads> UsersGapThreads::of(const std::string& user) {
   std::shared_ptr<GapThreads> threads = users_[user].threads.lock();
-  if (!threads) users_[user] = {threads = std::make_shared<GapThreads>()};
+  if (!threads) users_[user] = {threads = std::make_shared<GapThreads>(room_of(user))};
   return threads;
 }
 

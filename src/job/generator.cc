@@ -100,6 +100,7 @@ void JobGenerator::on_host_news(HostNews& news) {
 
 void JobGenerator::follow_runs() {
   links_.set_members(catalog_->members);
+  for (const auto& [user, share] : catalog_->users) machine_.limit_gaps_memory(user, share.model_bytes);
   machine_.keep_ranges_of(catalog_->stream_counts);
   std::map<RunTag, Run> ended = std::exchange(runs_, {});  // The taker has their shares until the step.
   for (const auto& [tag, streams] : catalog_->stream_counts) {

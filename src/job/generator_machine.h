@@ -41,6 +41,8 @@ class GeneratorMachine : public LeadMachine {
   virtual std::map<std::string, double> limit_gaps(const std::map<std::string, double>& /*cores*/) {
     return {};
   }
+  /// See `GapRoom`.
+  virtual void limit_gaps_memory(const std::string& /*user*/, uint64_t /*bytes*/) {}
 
   // These block. They throw `Unavailable` while the node lacks a piece, and `Error` if they fail.
 

@@ -32,7 +32,8 @@ struct JobCatalog {
     uint64_t unread_bytes = UINT64_MAX;
     double cores = 0;
     bool revoked = false;
-    SG_FIELDS(weight, free_streams, streams, unread_bytes, cores, revoked)
+    uint64_t model_bytes = UINT64_MAX;
+    SG_FIELDS(weight, free_streams, streams, unread_bytes, cores, revoked, model_bytes)
   };
   std::map<std::string, Share> users;  ///< Those whom `jobs` name.
   double share_of_streams = 1;         ///< That each node holds.

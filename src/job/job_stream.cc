@@ -38,6 +38,7 @@ JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCou
       working_(&workers.of(plan_.entry)),
       finding_gaps_(gaps != nullptr ? &gaps->workers : &workers.of(plan_.entry)),
       gap_budget_(gaps != nullptr ? &gaps->budget : nullptr),
+      gap_room_(gaps != nullptr ? &gaps->room : nullptr),
       bidding_(&workers.blocking) {
   checked_plan_.point = std::move(checkers_point);
   bidding_.post([this, open = std::move(open)] { bid(open); });
@@ -53,7 +54,7 @@ JobStream::~JobStream() {
 void JobStream::bid(const Open& open) try {
   // The checker would otherwise build this on the thread that ticks all streams.
   if (plan_.entry.gaps)
-    checked_plan_.point->gap_graph.of(plan_.device->model, plan_.entry.rule, plan_.shot_length);
+    checked_plan_.point->gap_graph.kept(plan_.device->model, plan_.entry.rule, plan_.shot_length, gap_room_);
   const auto on_readable = [this] {
     if (Reader* reader = to_notify_) reader->notify();
   };
@@ -95,10 +96,11 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
 void JobStream::start(Time now, const RunClock& clock) {
   clock_ = clock;
   served_at_ = progressed_at_ = all_saved_at_ = now;
-  checker_.emplace(
-      checked_plan_,
-      Checker::Options{
-          .name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds, .stagger = clock.stagger});
+  checker_.emplace(checked_plan_, Checker::Options{.name = name_,
+                                                   .run_start = clock_.start,
+                                                   .kept_rounds = kKeptRounds,
+                                                   .stagger = clock.stagger,
+                                                   .gap_room = gap_room_});
   feeder_.emplace(plan_, BatchSchedule(plan_, clock_.start, clock_.stop), *checker_, acks_, working_);
   reader_.emplace(*checker_, working_, [this](const std::exception&) {
     const std::lock_guard lock(mutex_);

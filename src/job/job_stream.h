@@ -135,6 +135,7 @@ class JobStream {
   Workers working_;
   Workers finding_gaps_;
   CoreBudget* const gap_budget_;
+  GapRoom* const gap_room_;
   Workers bidding_;
 
   std::atomic<Stage> stage_{Stage::kBidding};

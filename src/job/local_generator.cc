@@ -49,6 +49,9 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   std::map<std::string, double> limit_gaps(const std::map<std::string, double>& cores) override {
     return shared_threads_.gaps.limit(cores);
   }
+  void limit_gaps_memory(const std::string& user, uint64_t bytes) override {
+    shared_threads_.gaps.room_of(user).set_limit(bytes);
+  }
 
   Blob read(RunTag run, const JobFile& file) override { return files_.load(run, file); }
   std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun> planned,
@@ -90,7 +93,11 @@ class LocalGeneratorMachine final : public GeneratorMachine {
       return machine_.make_dropped_aside<RunShare>(planned_, devices_, machine_.client_,
                                                    machine_.shared_threads_);
     }
-    void count(const RangeLease& lease) override { machine_.ranges_.add({lease, planned_, devices_}); }
+    void count(const RangeLease& lease) override {
+      if (lease.point >= planned_->points.size()) return;
+      GapRoom& room = machine_.shared_threads_.gaps.room_of(planned_->points[lease.point].user);
+      machine_.ranges_.add({lease, planned_, devices_, &room});
+    }
 
    private:
     LocalGeneratorMachine& machine_;

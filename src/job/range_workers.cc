@@ -106,6 +106,7 @@ void RangeWorkers::work(const std::stop_token& stop) {
       const PlannedRun::Point& point = work.run->points.at(work.lease.point);
       ShotSource source = point.shots.value();
       source.device = (*work.devices)[point.device];
+      source.gap_room = work.gap_room;
       RangeDecoder decoder(source, work.devices->tables(point.device));
       result.count = count_lease(work.lease, source, point.shot_work, decoder, compares, has_ended,
                                  JobPolicy::kLongestLeaseSeconds);

@@ -148,8 +148,9 @@ void RunShare::prepare(const StreamRecord& stream) {
     const StreamPlan plan = plan_of(index);
     try {
       if (plan.entry.gaps) {
-        checkers_points_[run_->places[index].point]->gap_graph.of(plan.device->model, plan.entry.rule,
-                                                                  plan.shot_length);
+        checkers_points_[run_->places[index].point]->gap_graph.kept(
+            plan.device->model, plan.entry.rule, plan.shot_length,
+            &gap_workers_.at(run_->streams[index].name.user)->room);
       }
     } catch (const std::exception& error) {
       return spdlog::warn("can't prepare for {}: {}", stream.name, error.what());

@@ -13,6 +13,7 @@ struct LeasedWork {
   RangeLease lease;
   std::shared_ptr<const PlannedRun> run;
   std::shared_ptr<const RunDevices> devices;
+  GapRoom* gap_room = nullptr;
 };
 
 /// Does the runs that `SplitDealer` gives a generator, at the lowest priority. They are long, so each user's

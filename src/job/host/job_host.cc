@@ -229,9 +229,10 @@ JobCatalog job_catalog_of(const IndexedCatalog& catalog, const ClusterFile& clus
   for (auto& [user, share] : part.users) {
     const UserLimits limits = catalog->limits_of(user, cluster.limits.user);
     const auto held = static_cast<uint32_t>(catalog.counts().of_user(user));
-    share = {limits.weight,  limits.streams - std::min(limits.streams, held),
-             limits.streams, limits.bounds.unread_bytes,
-             limits.cores,   catalog->is_revoked(user)};
+    share = {limits.weight,     limits.streams - std::min(limits.streams, held),
+             limits.streams,    limits.bounds.unread_bytes,
+             limits.cores,      catalog->is_revoked(user),
+             limits.model_bytes};
   }
   for (const auto& [id, stream] : catalog->streams) {
     if (stream.job_run == 0) continue;

@@ -45,8 +45,8 @@ Checker::Checker(const StreamPlan& plan, Options options)
       delays_{.last_arrival = options_.run_start},
       mistakes_(observable_words(plan.device->model)) {
   if (!plan.entry.gaps) return;
-  gaps_.emplace(plan.point->gap_graph.of(plan.device->model, plan.entry.rule, plan.shot_length), *plan.device,
-                plan.key);
+  gaps_.emplace(plan.point->gap_graph, *plan.device, plan.entry.rule, plan.shot_length, plan.key,
+                options_.gap_room);
 }
 
 Checker::Saved Checker::save() const {
@@ -147,6 +147,7 @@ void Checker::find_gaps(const Findings& findings) {
                                                        : gaps_->least_gap(start_of(extent, part), mistakes));
     std::ranges::fill(mistakes, 0);
   }
+  gaps_->rest();
 }
 
 Position Checker::start_of(const Extent& extent, uint64_t part) const {

@@ -50,6 +50,7 @@ class Checker {
     size_t kept_failed_shots = 0;  ///< How many shots with logical errors to remember.
     /// By so much, `run_start` is later than the start from which late rounds are dated.
     Duration stagger{};
+    GapRoom* gap_room = nullptr;
   };
 
   /// All that another checker needs to go on from `deliveries.position`, in mid-shot too.

@@ -4,33 +4,44 @@
 
 #include "decode/gap_decoder.h"
 #include "noise/generator.h"
+#include "sweep/check/gap_room.h"
 
 namespace seamgrid {
 
 /// A point's `GapGraph`, which the first thread that needs it builds.
 class SharedGapGraph {
  public:
-  /// Every call has the same arguments.
-  std::shared_ptr<const GapGraph> of(const Model& model, Rule rule, Round shot_length);
+  /// Every call has the same arguments. Null while there is a `room`, and that is too full to keep it.
+  std::shared_ptr<const GapGraph> kept(const Model& model, Rule rule, Round shot_length, GapRoom* room);
+  /// That, or else one for the caller alone.
+  std::shared_ptr<const GapGraph> of(const Model& model, Rule rule, Round shot_length, GapRoom* room);
 
  private:
-  std::once_flag built_;
+  std::mutex mutex_;
+  GapRoom::Claim claim_;
   std::shared_ptr<const GapGraph> graph_;
 };
 
 /// Finds the gaps of a sweep's stream by drawing each shot again, so that it keeps nothing in mid-shot.
 class ShotGaps {
  public:
-  /// `device` must outlive this.
-  ShotGaps(std::shared_ptr<const GapGraph> graph, const Device& device, const NoiseKey& key)
-      : decoder_(std::move(graph)), device_(device), key_(key), gaps_(device.model.observable_count()) {}
+  /// `graph`, `device` and any `room` must outlive this.
+  ShotGaps(SharedGapGraph& graph, const Device& device, Rule rule, Round shot_length, const NoiseKey& key,
+           GapRoom* room);
 
   /// The least gap of the shot that starts there, whose `mistakes` are the observables predicted wrongly.
   Gap least_gap(const Position& start, std::span<const uint64_t> mistakes);
+  /// Frees what it has no room to keep until the next shots.
+  void rest();
 
  private:
-  GapDecoder decoder_;
+  SharedGapGraph& graph_;
   const Device& device_;
+  const Rule rule_;
+  const Round shot_length_;
+  GapRoom* const room_;
+  GapRoom::Claim claim_;
+  std::optional<GapDecoder> decoder_;
   const NoiseKey key_;
   Generator generator_;
   Sample sample_;

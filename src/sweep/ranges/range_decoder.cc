@@ -16,7 +16,8 @@ RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
       together_(decoder_.shots_together(source.shot_length)),
       predicted_(together_ * words_) {
   if (source.gap_graph)
-    gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
+    gap_decoder_.emplace(
+        source.gap_graph->of(tables.model(), source.rule, source.shot_length, source.gap_room));
   for (const Rule rival : source.rivals) rivals_.emplace_back(tables, rival);
   const auto first_of = [&](Round round) { return tables.model().first_detector(round, source.shot_length); };
   for (Round round = 0; const uint64_t detector : source.postselection.detectors) {

@@ -20,6 +20,7 @@ struct ShotSource {
   Postselection postselection;
   std::vector<Rule> rivals;  ///< They decode the same shots.
   Round sealed_off = 0;      ///< The rounds that seals cut from a stream's earlier shots.
+  GapRoom* gap_room = nullptr;
 
   Position start_of(uint64_t shot) const { return {shot * shot_length - sealed_off, shot, 0}; }
 };

@@ -1,0 +1,19 @@
+# One user's gaps filled the generators' memory
+
+**Partly fixed.** A model that wrote none of the code noted that no limit bounds a user's share of a generator. Measuring each kind of point then showed which grows.
+
+**How it showed.** 16 streams with `gaps`, of distance 9 and 5,000 rounds, took a generator past 2 GB in 5 s. Their user's limits added up to 64 MiB. The same points unlogged reached 561 MB in 40 s.
+In that time, splitting near its limit took 73 MB, whole shots of 500,000 rounds 87 MB, and a long window 40 MB.
+
+**Cause.** Each point kept its shot's unrolled graph until its run ended, and each stream a decoder. Only the size of one shot was bounded.
+
+**Fix.** On each generator, a user's graphs and decoders are kept only up to her `--model_mib`. The others are built again for each batch or lease.
+
+**Rejected.** A refusal at `submit` would bound one job, and not a user's 500. Counting graphs as unread bytes would refuse jobs for the size of a disk that they don't use.
+
+**Test.** `test_gaps_keep_to_their_users_memory` took 777 MiB without it.
+
+**Cost.** Past the limit, gaps take longer, on their user's own threads. By default that is 30 million detectors a generator.
+
+**Open.** Work under way isn't charged: each thread may hold one shot's graph for gaps or [splitting](bug-splitting_a_long_shot_fills_no_node.md). `tests/bugs/open/a_users_limits_bound_her_generators_memory.py` takes 249 MiB.
+Nor does `--cores` cover drawing and checking: `a_users_cores_bound_the_drawing_of_her_streams.py` takes 0.3 cores for a user who may have 0.1. No fix of either was tried.
