@@ -32,7 +32,7 @@ void erase(const Options& options, const Administration& cluster) {
   std::erase_if(chosen, [&](const StreamStatus& stream) {
     const StreamRecord& record = stream.record;
     const bool is_its_noise =
-        record.rule_version == kSteeredVersion && stream_beside(record.name) == options.name;
+        suits_programs(record.rule_version) && stream_beside(record.name) == options.name;
     return record.user != user || (!options.all && record.name != options.name && !is_its_noise);
   });
   if (!options.all && chosen.empty()) {

@@ -130,7 +130,7 @@ bool may_have_side_streams(const StreamRecord& stream) {
   } catch (const Error&) {
     return false;
   }
-  return stream.rule_version == kSteeredVersion;
+  return suits_programs(stream.rule_version);
 }
 
 std::shared_ptr<KnownModels::Entry> model_of_stream(ClientState& state, const StreamRecord& stream,

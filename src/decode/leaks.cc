@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges) {
-  if (model.version() != kRevisedVersion) return false;
+  if (model.version() != kRevisedVersion || model.steering() == Steering::kWeightsAndSlot) return false;
   std::map<DetectorIndex, uint32_t> ending_at;
   for (Round round = first; const std::span<const uint32_t> items : shifts) {
     const std::map<DetectorIndex, uint32_t> before = std::exchange(ending_at, {});

@@ -12,7 +12,7 @@ namespace seamgrid {
 constexpr uint32_t kLongLeak = 8;
 
 /// Whether some rounds, from `first` of a shot and perhaps on into later shots, have a leak of so many edges.
-/// Only a model of kRevisedVersion has any.
+/// Only a model of kRevisedVersion has any, and no program's.
 bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges = kLongLeak);
 
 /// The trials of `ensemble` are union-find, so beside a dead check they would outvote a better result.

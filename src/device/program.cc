@@ -4,6 +4,7 @@
 #include "device/program/converter.h"
 #include "device/program/interpreter.h"
 #include "device/program/new_noise.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 namespace {
@@ -37,6 +38,8 @@ Program Program::with_windowing(const Windowing& windowing) const {
   if (windowing.core == 0) throw Error("a program's shots can't be decoded whole, since they have no length");
   Program changed = *this;
   changed.model_ = model_.with_windowing(windowing);
+  if (const Model* const former = model_.former())
+    changed.model_ = changed.model_.with_former(former->with_windowing(windowing));
   return changed;
 }
 
@@ -71,11 +74,12 @@ ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
 void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
-  core_->use_model(program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model(),
-                   [&](device::Converter& converter) {
-                     static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
-                     in_use_ = program;
-                   });
+  Model noisy = program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model();
+  if (noisy.version() != model().version()) noisy = revised_if_needed(noisy);
+  core_->use_model(noisy, [&](device::Converter& converter) {
+    static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
+    in_use_ = program;
+  });
 }
 
 Program ProgramRun::program() const {

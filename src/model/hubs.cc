@@ -49,17 +49,18 @@ bool is_mostly_hubs(const Model& model) {
 }  // namespace
 
 bool has_dead_check(const Model& model) {
-  constexpr uint32_t kLongPath = 16;
+  // A program's model shows only about ten successive rounds of a block that repeats.
+  const uint32_t long_path = model.steering() == Steering::kWeightsAndSlot ? 8 : 16;
   const auto [head, period, tail] = model.folding();
   const Round length = period != 0 ? kEndless : head;
   std::map<DetectorIndex, uint32_t> ending_at;
-  for (Round round = 0; round < head + (period != 0 ? period + kLongPath : 0); round++) {
+  for (Round round = 0; round < head + (period != 0 ? period + long_path : 0); round++) {
     std::map<DetectorIndex, uint32_t> before = std::exchange(ending_at, {});
     for (const Edge& edge : present_edges(model.kind(round, length))) {
       if (edge.weight > kNearlyFree || edge.far != Far::kNextRound) continue;
       uint32_t& edges = ending_at[edge.to];
       edges = std::max(edges, before[edge.from] + 1);
-      if (edges == kLongPath) return true;
+      if (edges == long_path) return true;
     }
   }
   return false;

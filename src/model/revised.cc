@@ -64,6 +64,7 @@ Model revised(const Model& model, ShiftEffects effects) {
 }
 
 Model revised_if_needed(const Model& model) {
+  if (model.steering() == Steering::kWeightsAndSlot) return has_dead_check(model) ? revised(model) : model;
   const bool needs_it = model.backer_reach() > kNearBackers || (model.is_matched() && has_dead_check(model));
   return needs_it ? revised(model) : model;
 }
@@ -89,7 +90,7 @@ void check_revised(const Model& model) {
   const auto [is_matched, on_offers, cores] = traits_of(model);
   const auto [core, buffer] = model.windowing();
   validation::require(model.steering() == Steering::kWeights ||
-                          (model.steering() == Steering::kNone && on_offers == 0 && cores == 0),
+                          (model.steering() <= Steering::kWeightsAndSlot && on_offers == 0 && cores == 0),
                       "its rounds can't be steered so");
   validation::require(cores == 0 || (core % cores == 0 && core / cores >= 2 && buffer > kLongestLeak),
                       "its windows weren't widened");

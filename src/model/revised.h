@@ -21,8 +21,7 @@ struct ShiftEffects {
   uint32_t doublings = 0;   ///< Of a widened core, as far as the limits allow.
 };
 
-/// The same graph under kRevisedVersion, with `model` as its `former`. That must suit the kernel, and its
-/// rounds must not name their slots.
+/// The same graph under kRevisedVersion, with `model` as its `former`. That must suit the kernel.
 Model revised(const Model& model, ShiftEffects effects = {});
 
 /// Whether every window is decoded as one with a long leak (decode/leaks.h), since a check is dead.
@@ -37,7 +36,7 @@ void check_revised(const Model& model);
 
 /// The trials of `ensemble` hold backers up to this many rounds from their region, under every version.
 constexpr uint32_t kNearBackers = 2;
-/// One without shifts needs it if it has further backers, or a dead check.
+/// One without shifts needs it if it has a dead check, or further backers and isn't a program's.
 Model revised_if_needed(const Model& model);
 
 }  // namespace seamgrid

@@ -32,4 +32,9 @@ std::optional<NamedModel> named_model(const RoundBatch& batch);
 /// Whether `other` can stand in for `model`: every slot has the same edges, and the windows are the same.
 bool has_same_edges(const Model& model, const Model& other);
 
+/// Whether a program's stream, or a side stream, may have a model of this version.
+constexpr bool suits_programs(uint32_t version) {
+  return version == kSteeredVersion || version == kRevisedVersion;
+}
+
 }  // namespace seamgrid

@@ -119,7 +119,8 @@ void check_backers_exist(const Model& model, std::span<const BackerNeeds> needs,
 void check_version_2(const Model& model) {
   require(model.backer_reach() < model.folding().slots() + model.folding().period,
           "its backers reach too far");
-  require(model.version() != kSteeredVersion || model.steering() == Steering::kWeights ||
+  require((model.version() != kSteeredVersion && model.steering() == Steering::kNone) ||
+              model.steering() == Steering::kWeights ||
               (model.steering() == Steering::kWeightsAndSlot && model.folding().period != 0 &&
                model.folding().tail == 0 && model.windowing().core != 0),
           "its rounds can't be steered so");

@@ -1,0 +1,83 @@
+"""Programs in which one check tells almost nothing."""
+
+import subprocess
+from collections.abc import Callable
+
+import numpy as np
+import pymatching
+import pytest
+import stim
+
+import seamgrid as sg
+from harness import Cluster, release
+
+AFTER = {"start": ["idle"], "idle": ["idle", "end"]}
+
+
+def blocks_of(chance: float) -> dict[str, stim.Circuit]:
+    noise = {"after_clifford_depolarization": 0.002, "before_round_data_depolarization": 0.002}
+    code = stim.Circuit.generated("repetition_code:memory", distance=5, rounds=200, **noise)
+    circuit = stim.Circuit(str(code).replace("MR ", f"X_ERROR({chance}) 3 \n MR(0.002) "))
+    at = next(k for k, step in enumerate(circuit) if step.name == "REPEAT")
+    return {"start": circuit[:at], "idle": circuit[at].body_copy(), "end": circuit[at + 1 :]}
+
+
+def circuit_of(blocks: dict[str, stim.Circuit]) -> stim.Circuit:
+    return blocks["start"] + blocks["idle"] * 199 + blocks["end"]
+
+
+def updates_of(run: sg.ProgramRun, bits: np.ndarray) -> list[sg.Update]:
+    for shot in bits:
+        for k, piece in enumerate(shot[:-5].reshape(-1, 4)):
+            run.append("idle" if k else "start", piece)
+        run.append("end", shot[-5:])
+    run.close(120)
+    return list(run)
+
+
+def edges_of(run: sg.ProgramRun, bits: np.ndarray) -> list[list[int]]:
+    return sorted(edge for update in updates_of(run, bits) for edge in update.edges.tolist())
+
+
+def test_it_makes_no_more_errors_than_pymatching() -> None:
+    circuit = circuit_of(blocks := blocks_of(0.45))
+    bits = circuit.compile_sampler(seed=1).sample(3000)
+    events, flips = circuit.compile_m2d_converter().convert(measurements=bits, separate_observables=True)
+    updates = updates_of(sg.Program(blocks, after=AFTER).open(), bits)
+    own = np.array([update.prediction for update in updates if update.completes_shot])
+    theirs = pymatching.Matching.from_stim_circuit(circuit).decode_batch(events)
+    assert (own != flips).sum() <= 1.3 * (theirs != flips).sum() + 10
+
+
+def test_new_noise_on_a_cluster_decodes_alike_and_is_deleted(make_cluster: Callable[..., Cluster]) -> None:
+    nodes, first, later = make_cluster(1, "--units", 1), blocks_of(0.42), blocks_of(0.45)
+    bits, client = circuit_of(later).compile_sampler(seed=1).sample(20), sg.Cluster(nodes.file)
+    program = sg.Program(first, after=AFTER).with_noise(later)
+    wanted = edges_of(sg.Program(later, after=AFTER).open(), bits)
+    for name in "a", "b":
+        assert edges_of(client.open_program(name, program), bits) == wanted
+    client.delete_stream("a")
+    nodes.run("stream", "delete", "b")
+    assert "noise" not in nodes.run("stream", "list").stdout
+
+
+@pytest.mark.parametrize("core", [None, 3000])
+def test_a_run_of_c689fd7a_keeps_its_edges(make_cluster: Callable[..., Cluster], core: int | None) -> None:
+    nodes, blocks = make_cluster(1, "--units", 1), blocks_of(0.45)
+    bits = circuit_of(blocks).compile_sampler(seed=1).sample(20)
+    script = f"""
+import seamgrid, stim
+program = seamgrid.Program({blocks!r}, after={AFTER}, core={core})
+for run in seamgrid.Cluster({str(nodes.file)!r}).open_program("old", program), program.open():
+    for shot in {bits.astype(int).tolist()}:
+        for k in range(200):
+            run.append("idle" if k else "start", shot[4 * k : 4 * k + 4])
+        run.append("end", shot[-5:])
+    run.flush()
+run.close()
+print(sorted(edge for update in run for edge in update.edges.tolist()))
+"""
+    said = subprocess.check_output([release("c689fd7a") / ".venv/bin/python"], input=script, text=True)
+    program = sg.Program(blocks, after=AFTER, core=core)
+    stored = edges_of(sg.Cluster(nodes.file).open_program("old", program), bits[:0])
+    assert said == f"{stored}\n" != f"{edges_of(program.open(), bits)}\n"
