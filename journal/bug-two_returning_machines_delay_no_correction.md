@@ -1,12 +1,28 @@
-# A correction takes 53 ms while two machines return
+# A correction took 53 ms while two machines returned
 
 **Found by:** `GreyJob.SoDoesTheLossOfTwoMachinesPower`, which allows 50.
 
 **How it showed:** At one instant, 106 ms after the two restarted, on all three generators.
 
-**Cause:** Probably each commit still needed all three survivors' disks. A simulated sync sometimes takes up to 30 ms, and an answer [now waits for two](bug-a_flipped_bit_in_the_last_write_loses_no_round.md).
-Seeds 0 to 3 give 53, 47, 45 and 45 ms, and without the second sync 43, 43, 42 and 40. We first suspected the hand-overs, which come 9 s later.
+**Cause:** Until the two vote, each commit needs all three survivors' disks. An answer [waits for two syncs](bug-a_flipped_bit_in_the_last_write_loses_no_round.md) beside the one under way, and the trace had 25, 3 and 23 ms in a row.
+That state lasted over a second longer than it had to. The survivors heard the two at once, but their own connections, and the generators', waited for TCP's next retry.
 
-**Fix:** None. The second sync keeps acknowledged rounds, so it stays, and this is its cost.
+**Fix:** A node that an absent peer calls dials it again, and repeats its `Welcome`. A client then does the same for each node that has owed it an answer for a second.
 
-**Tests:** That test keeps its limit and seed, and is expected to fail. `TheReturnOfTwoMachinesCostsAtMostASlowSync` keeps its other checks in force, and allows 80 ms. Only its author has judged that change.
+| Seeds 0 to 99 | Of 51 ms or more | Median, ms |
+|---|---|---|
+| Before | 14 | 45 |
+| Without the second sync | 3 | 41 |
+| Every link gives up after 100 ms | 1 | 37 |
+| Now | 2 | 38 |
+
+So the odds are what they were with one sync. That is no bound: while a bare majority is left, slow syncs in a row can still pass 50 ms, as they always could.
+The test's own seed gives 43 ms. Its slow syncs came too early for the fix to help, and have only moved with the other random draws.
+
+**Not chosen:** The short timeout, since a paused node would wake to thousands of handshakes. Two writes at once would end the wait for the one under way, but earlier releases would misread their holes.
+
+**Wrong guess:** The hand-overs, which come 9 s later.
+
+**Test:** That test, as it first was.
+
+**Cost:** One message to each client for each return. A connection that is silent for another reason may be dropped after 1 s, and not 3.

@@ -81,6 +81,7 @@ class Node::State final : roundlog::Host {
                job_feed_.port(),
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
+               [this] { for_sessions(&Session::on_members_changed); },
                catalog_was_current_},
         listener_(machine.listen(
             [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); })),

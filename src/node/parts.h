@@ -37,6 +37,8 @@ struct Parts {
   /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.
   std::function<void()> refresh_catalog;
   std::function<double()> cpu_seconds;
+  /// Has every session repeat its welcome, on which clients dial silent nodes again.
+  std::function<void()> announce_return;
   /// Until the node has heard from etcd, its saved catalog may be another cluster's. A client takes one
   /// node's word that a stream has gone, so the node doesn't give it before then.
   const bool& catalog_was_current;

@@ -103,6 +103,13 @@ std::set<NodeId> Peers::down() const {
   return nodes;
 }
 
+bool Peers::on_call_from(NodeId node) {
+  if (!detector_().is_absent(node, loop_.now())) return false;
+  if (const auto found = links_.find(node); found != links_.end())
+    found->second.link.redial_if_silent(loop_.now());
+  return true;
+}
+
 bool Peers::may_be_lively(NodeId node) const {
   return !is_down(node) && (!detector_().watches(node) || detector_().is_lively(node, loop_.now()));
 }

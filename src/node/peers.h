@@ -40,6 +40,8 @@ class Peers {
   /// It is absent, its connection has failed, or it is no member. Of a node without a link nothing is known.
   bool is_down(NodeId node) const;
   std::set<NodeId> down() const;
+  /// That node has connected to this one. True if it had been absent.
+  bool on_call_from(NodeId node);
   /// The few of its neighbours whose spare units this one may use.
   std::vector<LenderAddress> lenders(const std::vector<NodeId>& neighbours) const;
   /// Fetches a stream's model from whichever node has it.

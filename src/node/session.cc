@@ -332,7 +332,9 @@ void Session::handle(const wire::Hello& hello) {
     if (!is_member()) throw Error("node {} is no member, or has another address", *peer_);
     generator_ = parts_.generators.attach(*peer_, channel_);
   }
-  on_members_changed();
+  const bool has_returned =
+      peer_address_ && peer_ && !generator_ && is_member() && parts_.peers.on_call_from(*peer_);
+  has_returned ? parts_.announce_return() : on_members_changed();
 }
 
 void Session::handle(const wire::Ping& ping) { channel_.send(wire::Ping{ping.unasked, parts_.gauge.load()}); }

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Backoff kRedial{10ms, 200ms};
+constexpr Duration kSilentAfter = 1s;
 
 }  // namespace
 
@@ -43,6 +44,10 @@ void NodeLink::tick(Time now, Duration ping_after) {
     note_ping(now);
     send(wire::encode<wire::ToNode>(wire::Ping{}));
   }
+}
+
+void NodeLink::redial_if_silent(Time now) {
+  if (connection_ && pinged_ > last_heard_ && now - pinged_ >= kSilentAfter) hang_up("no answer");
 }
 
 void NodeLink::dial(Time now) {

@@ -42,6 +42,8 @@ class NodeLink {
   void when_written(std::function<void()> action);
   /// Call it every 100 ms or more often. It pings a node that has been quiet for `ping_after`.
   void tick(Time now, Duration ping_after = std::chrono::milliseconds(200));
+  /// The node may just have returned. TCP would take seconds to try a silent connection again.
+  void redial_if_silent(Time now);
 
   /// For a ping that the caller sends, so that each answer can be matched with its ping.
   void note_ping(Time now) { pings_.push_back(now); }

@@ -62,20 +62,12 @@ struct Night {
 struct GreyJob : testing::Test, Night {
   /// The machine is well again. Its probation comes on top of `within`, but for
   /// tests/bugs/open/a_returning_machine_soon_gets_streams.py.
-  void expect_a_return_that_nobody_feels(NodeId node, Duration within, Duration lag = kHolds) {
+  void expect_a_return_that_nobody_feels(NodeId node, Duration within) {
     takeovers = 0;
-    EXPECT_LE(worst_lag_in(within + 1s * setting("SEAMGRID_PROBATION_S", 8)), lag);
+    EXPECT_LE(worst_lag_in(within + 1s * setting("SEAMGRID_PROBATION_S", 8)), kHolds);
     EXPECT_GE(streams_on(node), 2);
     EXPECT_EQ(slow_nodes(), std::set<NodeId>{});
     EXPECT_EQ(takeovers, 0);
-  }
-
-  void let_two_lose_power_and_return(Duration lag) {
-    for (const NodeId node : {2, 3}) cluster.server(node).lose_power();
-    EXPECT_LE(worst_lag_in(2s), 600ms);
-    EXPECT_EQ(takeovers, 2 * kStreams / 5);
-    for (const NodeId node : {2, 3}) cluster.server(node).start();
-    expect_a_return_that_nobody_feels(2, 8s, lag);
   }
 };
 
@@ -94,10 +86,13 @@ TEST_F(GreyJob, SoDoesAGeneratorsCrash) {
   expect_a_return_that_nobody_feels(2, 5s);
 }
 
-// A known issue, which tests/bugs/open runs.
-TEST_F(GreyJob, DISABLED_SoDoesTheLossOfTwoMachinesPower) { let_two_lose_power_and_return(kHolds); }
-
-TEST_F(GreyJob, TheReturnOfTwoMachinesCostsAtMostASlowSync) { let_two_lose_power_and_return(kHolds + 30ms); }
+TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
+  for (const NodeId node : {2, 3}) cluster.server(node).lose_power();
+  EXPECT_LE(worst_lag_in(2s), 600ms);
+  EXPECT_EQ(takeovers, 2 * kStreams / 5);
+  for (const NodeId node : {2, 3}) cluster.server(node).start();
+  expect_a_return_that_nobody_feels(2, 8s);
+}
 
 TEST_F(GreyJob, SoDoesAPause) {
   cluster.hold(2s, cluster.server(2).pause());

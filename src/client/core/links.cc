@@ -278,7 +278,10 @@ void Links::receive(NodeId from, wire::FromNode& message) {
   const Time now = nodes_.at(from).link.last_heard();
   view_.heard(from, now);
   if (const auto* welcome = std::get_if<wire::Welcome>(&message)) {
-    nodes_.at(from).welcome = *welcome;
+    // A node repeats it when another has returned.
+    if (std::exchange(nodes_.at(from).welcome, *welcome)) {
+      for (auto& [id, node] : nodes_) node.link.redial_if_silent(now);
+    }
     nodes_.at(from).welcomed = now;
     was_welcomed_ = true;
     set_members(welcome->members);
