@@ -74,7 +74,11 @@ void expect_no_counts_by_three(size_t voters_among_them) {
   Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0), {.nodes = 8, .replicas = 3});
   Job job(cluster, {.unlogged = {.max_shots = 1'000'000'000}, .clocked_points = 0});
   cluster.found();
-  const std::vector<NodeId> voters = cluster.status().nodes.at(0).reply.value().etcd.voters;
+  std::vector<NodeId> voters;
+  cluster.await(10s, "node 0 to know all five voters", [&] {
+    voters = cluster.status().nodes.at(0).reply.value().etcd.voters;
+    return voters.size() == 5;
+  });
   std::set<NodeId> three(voters.begin(), voters.begin() + static_cast<ptrdiff_t>(voters_among_them));
   for (const NodeId node : cluster.nodes()) {
     if (three.size() < 3 && std::ranges::count(voters, node) == 0) three.insert(node);

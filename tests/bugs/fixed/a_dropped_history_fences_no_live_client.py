@@ -24,6 +24,8 @@ time.sleep(2)
 lab.stop(0, 1, 2)
 for n in 0, 1:
     lab.copy(f"backup{n}", f"node{n}")
+    for segment in lab.file.parent.glob(f"node{n}/journal/*.segment"):
+        segment.touch()  # As a whole disk goes back: nothing shows that it is a copy.
 lab.start(0, 1)
 assert lab.serve()
 cluster = seamgrid.Cluster(lab.file)
