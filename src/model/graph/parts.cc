@@ -110,10 +110,18 @@ std::vector<Part> assign_parts(const Graph& graph, std::span<const std::pair<uin
   const uint32_t first = graph.detectors();
   const uint32_t second = first + 1;
   TwoSides sides(second + 1);
+  const auto unite_twins = [&] {
+    for (uint32_t detector = 0; detector < twins.size(); detector++)
+      sides.unite(components.of_detector[detector], components.of_detector[twins[detector]]);
+  };
+  // Twins go first, so that each shot splits an odd cycle of pairs alike, unless that would join a pair.
+  unite_twins();
+  if (std::ranges::any_of(pairs,
+                          [&](const auto& pair) { return sides.are_together(pair.first, pair.second); }))
+    sides = TwoSides(second + 1);
   sides.oppose(first, second);
   for (const auto& [a, b] : pairs) sides.oppose(a, b);
-  for (uint32_t detector = 0; detector < twins.size(); detector++)
-    sides.unite(components.of_detector[detector], components.of_detector[twins[detector]]);
+  unite_twins();
   for (const bool is_observed : {true, false}) {
     for (uint32_t name = 0; name < graph.detectors(); name++) {
       if (components.of_detector[name] == name && components.is_observed[name] == is_observed)
