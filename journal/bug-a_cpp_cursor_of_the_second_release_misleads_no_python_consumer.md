@@ -22,6 +22,9 @@ That option was then built too, as `open_consumer(cursor_by_python=True)`. The s
 But a Python consumer of 843e18f or c689fd7a that had stopped in mid-shot was refused until its program was edited. The manual promises that it may be run again, and that is plain use, so the fix was worse than the bug and wasn't kept.
 A node could tell 0.2.0's cursors by their missing field, but the nodes of both later releases have filled that in.
 
+We also measured when the observables could be worked out again. With a core of 64 and batches of 10 rounds, a node still held the shot's start at a cursor of 64, but had discarded 6 of 19 batches at 128.
+So decoding again would pass the script, whose cursor is at 64, and fail for any later one past the shot's first batch. It wasn't built: every Python consumer that resumes would read behind its cursor, and the bug would stay.
+
 **Way round:** Let the C++ program confirm the end of a shot, or any position once it is built against this release, before Python takes over.
 
 **Script:** `a_cpp_cursor_of_the_second_release_misleads_no_python_consumer`.

@@ -11,5 +11,4 @@ At first it took longer shots too, and a tester showed that those then differed 
 
 **Cost:** Such a device answers at its shot's end. At first it also [reserved room for two shots](bug-sixty_soft_devices_of_long_shots_open.md).
 
-**Left open:** Endless and longer shots. The parity of a leaked check is known only when its leak ends, and decides the correction where it began.
-So no decoder with a bounded delay outlasts every leak. `tests/bugs/open/endless_soft_shots_outlast_long_leaks.py` shows it.
+**Left open:** Endless and longer shots. [No windows outlast every leak](bug-endless_soft_shots_outlast_long_leaks.md).
