@@ -1,4 +1,4 @@
-# A machine that was cut off for 2 s is shunned for 16 s
+# A machine that was cut off for 2 s was shunned for 16 s
 
 **Found by** a model that wrote none of the code, when it gave `GreyJob.*` their first limits again. All six failed. No answer is wrong, and no stream is late meanwhile: the other machines carry the load.
 
@@ -15,6 +15,8 @@
 Those fail because a shunned machine's probation starts when its *fading mean* of lateness is back within bounds (`late_until_` in `Crew::judge`), not at its last delay.
 In the cut's trace, the machine is shunned for 16.2 s.
 
-**Fix:** None yet, and none was tried. Counting the probation from the last delay should mend the pause and the cut, but may free a machine that stalls now and then too soon.
+**Fix:** A first probation counts from the last delay: after 8 s without any, the means are forgotten. The pause and the cut then meet their 12 s. The other four limits can't be met with a probation of 8 s.
+
+**Cost:** A machine that stalls every 10 to 15 s can get streams back once more, before its probation doubles.
 
 **Test:** Its script, which runs the cut with its first limit in the simulator. The six tests allow their first limit plus the probation of 8 s, where they allowed 25 s.

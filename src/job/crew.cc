@@ -118,6 +118,15 @@ void Crew::measure(const Sample& sample, Time now) {
   record_ = std::max(lateness_.worst(),
                      record_ * fading(sample.gap, std::max(probation_, Policy::kProbation.first)));
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
+    const Lateness of_sample{lateness_of(stall, Policy::kPrompt), sample.streams};
+    if (health_ != Health::kShunned || passes(of_sample, Policy::kCalm, *usual)) delayed_at_ = now;
+    // A first probation counts from the last delay. The means take about as long again to fade.
+    if (probation_ == Policy::kProbation.first &&
+        now >= std::max(delayed_at_, majority_since_) + probation_) {
+      lateness_.machine = std::min(lateness_.machine, usual->machine);
+      lateness_.streams = std::min(lateness_.streams, usual->streams);
+      late_until_ = std::min(late_until_, delayed_at_);
+    }
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
     judge(*usual, take_census(now), sample, now);
     compare_speeds(sample, now);

@@ -159,6 +159,7 @@ class Crew {
   Time majority_since_;  ///< Invariant: if it is fit, at least `kProving` ago.
   Time late_since_;
   Time late_until_ = Time::min();
+  Time delayed_at_;  ///< When it last was, or wasn't shunned.
   Time freed_at_;
   Duration probation_{};               ///< Of its last shunning.
   Time saw_shunned_at_ = Time::min();  ///< When any machine last was.

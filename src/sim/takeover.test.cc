@@ -61,7 +61,7 @@ struct Night {
 
 struct GreyJob : testing::Test, Night {
   /// The machine is well again. Its probation comes on top of `within`, but for
-  /// tests/bugs/open/a_returning_machine_soon_gets_streams.py.
+  /// tests/bugs/fixed/a_returning_machine_soon_gets_streams.py.
   void expect_a_return_that_nobody_feels(NodeId node, Duration within) {
     takeovers = 0;
     EXPECT_LE(worst_lag_in(within + 1s * setting("SEAMGRID_PROBATION_S", 8)), kHolds);
