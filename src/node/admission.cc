@@ -248,9 +248,13 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
   if (const auto whose = shared_bound(stream, &Bounds::unread_bytes);
       whose && (!is_granted || stream.holding.needs_more_rounds)) {
     BoundReached reached = unread(*whose);
-    reached.is_hopeless =
-        stream.holding.needs_more_rounds &&
-        lasting_bytes(stream) / 2 >= std::min(user.bounds.unread_bytes, limits_.node.unread_bytes);
+    // Other users' streams may keep jobs that can never fit the node just short of twice its bound.
+    const bool outgrew_node =
+        stream.run->first != 0 &&
+        lasting_bytes(stream) - unread_bytes(stream.user->first, 0) >= limits_.node.unread_bytes;
+    reached.is_hopeless = stream.holding.needs_more_rounds &&
+                          (outgrew_node || lasting_bytes(stream) / 2 >=
+                                               std::min(user.bounds.unread_bytes, limits_.node.unread_bytes));
     return reached;
   }
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;

@@ -147,6 +147,17 @@ TEST_F(AdmissionTest, AWindowIsHopelessUnlessReadingWouldGiveItRoom) {
   EXPECT_TRUE(is_hopeless_beside(7, 0, readable));
 }
 
+TEST(Admission, AJobThatIsOverTheNodesBoundByItselfIsHopelessBesideAnotherUser) {
+  for (const uint64_t held : {999, 1000}) {
+    Admission node{{.stream = {100, 1 << 20}, .node = {1000, 1000}}};
+    node.add({.id = 1, .user = "ada", .job_run = 7}, kUser);
+    node.add({.id = 2, .user = "bob"}, kUser);
+    node.hold(1, {.unread_bytes = held, .needs_more_rounds = true});
+    node.hold(2, {.reserved_bytes = 2000 - held});
+    EXPECT_EQ(node.judge(1, 1).value().is_hopeless, held == 1000);
+  }
+}
+
 TEST_F(AdmissionTest, NoClaimTakesAUserOrAStreamPastItsUnreadBytes) {
   std::map<StreamId, uint64_t> held;
   uint64_t total = 0;

@@ -16,7 +16,8 @@ void Roster::follow(std::shared_ptr<const JobCatalog> catalog, std::vector<NodeI
   std::erase_if(present_, [&](const auto& node) {
     return !members_.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
   });
-  std::erase_if(split_methods_, [this](const auto& node) { return !members_.contains(node.first); });
+  followed_at_ = now;
+  for (const NodeId node : members_ | std::views::keys) earlier_at_.try_emplace(node, now);
   majority_at_ = has_majority() ? now : std::max(majority_at_, majority_at);
   // One that it reaches, but that doesn't follow it, may belong to a majority that can't reach this lead.
   makes_do_ = now >= majority_at_ + LeadPolicy::kAwaitMajority &&
@@ -35,8 +36,11 @@ bool Roster::has_quorum_ready_for(RunTag run) const {
 }
 
 bool Roster::may_earlier_method_prevail() const {
-  const size_t upgraded = std::ranges::count(split_methods_ | std::views::values, kSplitMethod);
-  return upgraded < split_methods_.size() && members_.size() - upgraded >= majority_of(members_.size());
+  const auto may_be_earlier = [this](NodeId node) {
+    return earlier_at_.at(node) > followed_at_ - LeadPolicy::kAwaitMajority;
+  };
+  const size_t earlier = std::ranges::count_if(members_ | std::views::keys, may_be_earlier);
+  return earlier >= majority_of(members_.size());
 }
 
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
@@ -44,7 +48,7 @@ Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool acce
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
   const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
   on_linked(node);
-  split_methods_[node] = report.split_method;
+  earlier_at_[node] = report.split_method != kSplitMethod ? std::optional(now) : std::nullopt;
   if (accepted) present_[node].accepted_at = now;
   if (present_.contains(node)) present_.at(node).report = std::move(report);
   // A count starts again when its process does.

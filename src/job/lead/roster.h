@@ -38,6 +38,7 @@ class Roster {
   /// Whether most members have been out of reach for long, though the catalog goes on.
   bool makes_do() const { return makes_do_; }
   /// Whether generators of an earlier method of splitting may be a majority, and so end a run by themselves.
+  /// It waits only so long for those that are away.
   bool may_earlier_method_prevail() const;
   /// See `counting_members`.
   const std::map<NodeId, Member>& members() const { return members_; }
@@ -83,7 +84,9 @@ class Roster {
   std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
-  std::map<NodeId, uint32_t> split_methods_;  ///< Of the members that have ever reported.
+  /// By member: when it last reported an earlier method, or was first listed. Nothing once it is upgraded.
+  std::map<NodeId, std::optional<Time>> earlier_at_;
+  Time followed_at_;
   std::set<NodeId> unlinked_;
   std::vector<NodeId> voters_;
   Time majority_at_;

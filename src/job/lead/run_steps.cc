@@ -69,9 +69,6 @@ void RunSteps::advance(const JobRecord& job, const JobCatalog& catalog, Time now
 
 std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCatalog& catalog) const {
   for (const auto& [user, reason] : roster_.lacks_of_room(run.tag)) {
-    // The nodes give up at twice the bound, so jobs then hold more than all of it.
-    const bool is_of_jobs = roster_.held_outside_jobs()[user] <
-                            std::min(catalog.users.at(user).unread_bytes, roster_.unread_room());
     // By their plans, since an earlier client's record leaves out whole shots.
     const auto size = [&, &user = user](const JobRun& each, double share = 1) {
       const PlannedRun& planned = *runs_.at(each.tag).planned();
@@ -79,14 +76,21 @@ std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCa
           planned.plan.sizes.empty() ? each.room : planned.plan.room(planned.owner, planned.plan.sizes);
       return std::pair(room.of_user(user, share), each.submitted_ms);
     };
-    const bool fits_alone = size(run, catalog.share_of_streams).first <= catalog.users.at(user).unread_bytes;
-    const auto will_free_room = [&, &user = user](const auto& job) {
-      const JobRun& other = job.second.current();
-      if (!runs_.contains(other.tag) || other.state != RunState::kRunning) return false;
-      return roster_.lacks_of_room(other.tag).contains(user) ? size(other) > size(run)
-                                                             : fits_alone && size(other).first != 0;
-    };
-    if (is_of_jobs && std::ranges::none_of(catalog.jobs, will_free_room)) return reason;
+    const uint64_t bound = std::min(catalog.users.at(user).unread_bytes, roster_.unread_room());
+    const bool fits_alone = size(run, catalog.share_of_streams).first <= bound;
+    uint64_t may_come_back = roster_.held_outside_jobs()[user];
+    bool is_largest = true;
+    for (const auto& [id, job] : catalog.jobs) {
+      const JobRun& other = job.current();
+      if (!runs_.contains(other.tag) || other.state != RunState::kRunning) continue;
+      if (roster_.lacks_of_room(other.tag).contains(user)) {
+        is_largest &= size(other) <= size(run);
+      } else if (fits_alone) {
+        may_come_back += size(other, catalog.share_of_streams).first;
+      }
+    }
+    // The nodes give up at twice the bound, so the stuck runs then hold more than all of it.
+    if (is_largest && may_come_back < bound) return reason;
   }
   return std::nullopt;
 }
