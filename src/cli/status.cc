@@ -36,7 +36,7 @@ void add_local_facts(const Path& cluster_file, Json& nodes) {
   }
 }
 
-void print_text(const Json& status, bool all) {
+void print_text(const Json& status, bool has_catalog, bool all) {
   std::vector<std::string> columns{
       "id",         "state",        "address",       "version",         "pid",
       "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes", "disk_bytes_a_day"};
@@ -50,9 +50,12 @@ void print_text(const Json& status, bool all) {
   if (std::any_of(status["nodes"].begin(), status["nodes"].end(), is_slow)) columns.emplace_back("slow");
   columns.emplace_back("problem");
   const Json nodes = all ? status["nodes"] : notable_nodes(status["nodes"]);
-  fmt::print("Cluster {}. {}\nStreams: {}. Rounds acknowledged: {}.\n\n{}",
-             status["cluster"].get<std::string>(), status["promise"].get<std::string>(),
-             status["streams"].size(), status["acknowledged"].get<uint64_t>(), text_table(nodes, columns));
+  fmt::print("Cluster {}. {}\n", status["cluster"].get<std::string>(), status["promise"].get<std::string>());
+  if (has_catalog) {
+    fmt::print("Streams: {}. Rounds acknowledged: {}.\n", status["streams"].size(),
+               status["acknowledged"].get<uint64_t>());
+  }
+  fmt::print("\n{}", text_table(nodes, columns));
   if (const size_t others = status["nodes"].size() - nodes.size(); others != 0)
     fmt::print("The other {} nodes serve, and are safe to stop. --all lists them.\n", others);
   Json running = Json::array();
@@ -104,7 +107,7 @@ Command::Action configure(CLI::App& app) {
     if (options->json) {
       fmt::print("{}", json_text(json));
     } else {
-      print_text(json, options->all);
+      print_text(json, status.catalog.revision != 0, options->all);
     }
     status.check_any_answers();
     if (options->wait_s != 0 && !all_serve(status))
