@@ -17,7 +17,7 @@ If the others were away, and it has founded, it ends with an error once a larger
 ## While all the others are away
 
 The node then can't tell that it isn't new, but its clients can. Each greeting and command says how many nodes the caller knows, from its file or from the cluster.
-A node that has never known half as many turns it away, and says why. So no client with the present file, and none that was running, has anything acknowledged there. The same test shows it. It costs two fields. A cluster that an earlier release founded is [exempt](bug-an_old_file_works_on_a_cluster_that_shrank_before_the_upgrade.md).
+A node that has never known half as many turns it away, and says why. So no client with the present file, and none that was running, has anything acknowledged there. The same test shows it. It costs two fields. 0.2.0 recorded no removals, which [needs more care](bug-an_old_file_works_on_a_cluster_that_shrank_before_the_upgrade.md).
 
 **What is left, and why no fix is possible:** A new client that has the first file too, or is of an earlier release. Every byte that the node and the first kind of client hold is then as on the cluster's first day, and nobody else speaks.
 Only an operator's order to found a cluster could tell the two apart, and every script that starts one would have to give it. `tests/bugs/open/a_wiped_founder_acknowledges_nothing_to_its_first_file.py` shows it.

@@ -5,10 +5,12 @@
 Seven nodes had become three. After the upgrade, all three turned away a client with the file of seven, since 0.2.0 recorded no removals.
 [The guard against a second cluster](bug-a_wiped_node_with_its_first_file_founds_no_second_cluster.md#while-all-the-others-are-away) caused it.
 
-**Fix:** A catalog notes at its founding that it will know all its former members. Only such a one, or a node that has none yet, judges a caller's count. A second cluster that this release founds is always of that kind.
+**Fix:** Every release has saved the ids that a node's disk knew at its starts. Those now count too, unless the catalog was founded by this release and so knows all its former members.
 
-**Not chosen:** The ids that a node's disk has known. A disk that was wiped since has forgotten them.
+**What failed:** At first such older clusters weren't guarded at all. Another tester then had a founder's backup, from before its cluster grew, acknowledge rounds to a client with the present file.
 
-**Tests:** `tests/bugs/fixed/an_old_file_works_on_a_cluster_that_shrank_before_the_upgrade.py`, and for the guard `test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster`.
+**Tests:** This script, and `an_upgraded_founders_backup_turns_away_the_grown_clusters_clients.py`, in `tests/bugs/fixed`.
 
-**Cost:** A field is appended to the catalog's metadata. A second cluster that an earlier release founded isn't guarded, as it wasn't under that release.
+**Cost:** A field is appended to the catalog's metadata.
+
+**Still open:** If most disks never started among the larger cluster, as after they were wiped, nothing tells them from such a backup. The old file is then still refused: `tests/bugs/open/an_old_file_works_on_a_shrunken_clusters_new_disks.py`.

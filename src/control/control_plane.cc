@@ -82,6 +82,7 @@ class ControlPlane::State {
   const std::map<NodeId, Member>& later_members() const { return later_members_; }
 
   bool owns_unnamed_journal() const { return directory_.is_of_first_release(); }
+  size_t disks_nodes() const { return directory_.known_nodes(); }
   void on_journal_named() { awaits_journals_name_ = false; }
 
   bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
@@ -532,6 +533,8 @@ Caller ControlPlane::identify(const std::string& peer_name) const {
 
 bool ControlPlane::owns_unnamed_journal() const { return state_->owns_unnamed_journal(); }
 void ControlPlane::on_journal_named() { state_->on_journal_named(); }
+
+size_t ControlPlane::disks_nodes() const { return state_->disks_nodes(); }
 
 bool ControlPlane::is_awaited_node(const std::string& peer_name) const {
   return state_->is_awaited_node(catalog(), peer_name);

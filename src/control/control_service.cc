@@ -89,7 +89,7 @@ Bytes ControlService::answer(const HttpRequest& http) const {
     return pack(looks ? backend_.look_for(*wanted->look_for) : backend_.etcd_report());
   }
   backend_.catalog->read([&](const IndexedCatalog& catalog) {
-    check_is_callers_cluster(*catalog, cluster_, request.known_nodes);
+    check_is_callers_cluster(*catalog, cluster_, backend_.disks_nodes, request.known_nodes);
     if (std::holds_alternative<CatalogChange>(request.body) ||
         std::holds_alternative<JobRequest>(request.body))
       check_is_files_cluster(*catalog, cluster_);

@@ -27,6 +27,7 @@ class ControlService {
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;
     std::function<std::vector<EtcdEntry>(const AskWrites&)> writes;
     const CatalogCopy* catalog = nullptr;
+    size_t disks_nodes = 0;  ///< See `DataDirectory::known_nodes`.
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);

@@ -25,6 +25,8 @@ class DataDirectory {
   /// The nodes that the cluster file names, and that were never members as far as this disk knows. They
   /// suggest that it is a copy from before they came.
   const std::set<NodeId>& strangers() const { return strangers_; }
+  /// How many nodes were members, or in the cluster file, at any start on this disk.
+  size_t known_nodes() const { return known_nodes_.size(); }
   /// The members that the cluster file of the directory's last run had at the same addresses. Earlier
   /// releases saved none.
   const std::map<NodeId, Member>& last_listed() const { return last_listed_; }

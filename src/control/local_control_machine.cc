@@ -135,6 +135,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .jobs = std::bind_front(&JobService::answer, host),
                                        .writes = std::bind_front(&WriteRelay::answer, &relay_),
                                        .catalog = backend.catalog,
+                                       .disks_nodes = directory().known_nodes(),
                                    });
 }
 

@@ -72,9 +72,11 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
   return listed != members.end() && etcd_peer_address(listed->second) != etcd_peer_address(node);
 }
 
-void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes) {
-  const size_t ever = std::max(catalog.members.size() + catalog.former_members.size(), cluster.nodes.size());
-  if ((catalog.revision != 0 && !catalog.has_all_former_members) || callers_nodes <= 2 * ever) return;
+void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t disks_nodes,
+                              size_t callers_nodes) {
+  const size_t ever = std::max({catalog.members.size() + catalog.former_members.size(), cluster.nodes.size(),
+                                catalog.has_all_former_members ? 0 : disks_nodes});
+  if (callers_nodes <= 2 * ever) return;
   throw Unavailable(
       "it knows only {} of the cluster's {} nodes; give it and its callers the present cluster file", ever,
       callers_nodes);

@@ -13,9 +13,10 @@ bool is_outnumbered(uint64_t own, const ClusterFile& cluster, const std::map<Nod
 bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& members);
 
 /// Throws `Unavailable` if a caller that knows of so many nodes must mean another cluster. A wiped node with
-/// the file from before its cluster grew can't tell that it isn't new. A cluster that an earlier release
-/// founded may once have had any size.
-void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t callers_nodes);
+/// the file from before its cluster grew can't tell that it isn't new. Where the catalog may have
+/// forgotten some, those that the disk has known count.
+void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t disks_nodes,
+                              size_t callers_nodes);
 /// Throws `Unavailable` if the node's file has other machines in place of half of the members. Its callers
 /// then mean those, and the members may be a live cluster of which this is a backup.
 void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster);

@@ -312,7 +312,8 @@ void Session::handle(const wire::Hello& hello) {
                 wire::Rejected::kMisdirected, parts_.self, parts_.cluster.name);
   }
   if (!hello.from && !hello.borrows_units) {
-    check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, hello.known_nodes);
+    check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.disks_nodes(),
+                             hello.known_nodes);
     check_is_files_cluster(parts_.control.catalog(), parts_.cluster);
   }
   if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||
