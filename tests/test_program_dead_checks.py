@@ -49,11 +49,14 @@ def test_it_makes_no_more_errors_than_pymatching() -> None:
     assert (own != flips).sum() <= 1.3 * (theirs != flips).sum() + 10
 
 
-def test_new_noise_on_a_cluster_decodes_alike_and_is_deleted(make_cluster: Callable[..., Cluster]) -> None:
-    nodes, first, later = make_cluster(1, "--units", 1), blocks_of(0.42), blocks_of(0.45)
+@pytest.mark.parametrize(("was", "now"), [(0.42, 0.45), (0.01, 0.45), (0.45, 0.01)])
+def test_new_noise_on_a_cluster_decodes_alike_and_is_deleted(
+    make_cluster: Callable[..., Cluster], was: float, now: float
+) -> None:
+    nodes, first, later = make_cluster(1, "--units", 1), blocks_of(was), blocks_of(now)
     bits, client = circuit_of(later).compile_sampler(seed=1).sample(20), sg.Cluster(nodes.file)
-    program = sg.Program(first, after=AFTER).with_noise(later)
-    wanted = edges_of(sg.Program(later, after=AFTER).open(), bits)
+    program = sg.Program(first, after=AFTER, core=2000).with_noise(later)
+    wanted = edges_of(sg.Program(later, after=AFTER, core=2000).open(), bits)
     for name in "a", "b":
         assert edges_of(client.open_program(name, program), bits) == wanted
     client.delete_stream("a")

@@ -74,8 +74,8 @@ ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
 void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
-  Model noisy = program.noise_ ? program.noise_->model.with_windowing(model().windowing()) : model();
-  if (noisy.version() != model().version()) noisy = revised_if_needed(noisy);
+  const Model noisy =
+      program.noise_ ? revised_if_needed(program.noise_->model.with_windowing(model().windowing())) : model();
   core_->use_model(noisy, [&](device::Converter& converter) {
     static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
     in_use_ = program;
