@@ -21,3 +21,5 @@ That left three more causes:
 `tests/bugs/open/cells_even_out_their_work_on_any_seed.py` runs those.
 
 **Cost:** More replicas move: 23 for a lost rack of 25 machines in `FiveCells`, from 9. Naming heirs takes a second pass. A machine that only seems well is tried at its full share sooner, once.
+
+**Tried for `FiveCells`, and undone:** other values of `kSlackOfCells`, on seeds 0 to 3. With none, 165 to 233 replicas move, where the test allows 30. Half or twice today's leaves the returning rack's 1.18 to 1.20 as they are, and fails seed 0 too.
