@@ -40,7 +40,7 @@ LockedDirectory::LockedDirectory(const Path& data_dir)
     : Directory(data_dir / "control"),
       lock_(lock_directory(data_dir)),
       file_lock_(locked(open_file(data_dir / "control" / "lock", O_RDWR | O_CREAT), data_dir)) {
-  for (const char* part : {"control", "journal", "models"}) {  // Version 1 left them open to all.
+  for (const char* part : {"control", "models"}) {  // Version 1 left them open to all.
     std::error_code absent;
     fs::permissions(data_dir / part, fs::perms::owner_all, absent);
   }

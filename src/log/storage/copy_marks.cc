@@ -68,6 +68,9 @@ Provenance read_provenance(const Path& mark, const Path& last_segment) {
     files.mark = contents->seconds;
     files.copied |= std::cmp_not_equal(found.modified.first, contents->seconds) ||
                     (found.changed > segment.modified && found.changed.first > contents->written + 1);
+  } else {
+    // Removing later segments changes only the directory.
+    files.copied |= times_of(last_segment.parent_path()).changed.first > segment.modified.first + 2;
   }
   return files;
 }

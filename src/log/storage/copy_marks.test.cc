@@ -49,8 +49,15 @@ TEST_F(CopyMarks, ShowACopyOfFilesThatWereNeverMarked) {
   run(": > data/mark");
   EXPECT_FALSE(found().copied);
   run("rm data/mark");
+  write_frame();
   EXPECT_FALSE(found().copied);
   run("mv data copy && cp -a copy data");
+  EXPECT_TRUE(found().copied);
+}
+
+TEST_F(CopyMarks, ShowThatALaterRunsFilesWereRemoved) {
+  start_node();
+  run("sleep 3 && rm data/mark");
   EXPECT_TRUE(found().copied);
 }
 

@@ -77,6 +77,9 @@ class FileDisk final : public Disk {
     asio::post(remover_, [this, after, on_marked] {
       try {
         marked_ = write_mark(mark_, after);
+        // Version 1 left it open to all. Without a mark, this change would pass for a copy's.
+        std::error_code not_ours;
+        std::filesystem::permissions(mark_.parent_path(), std::filesystem::perms::owner_all, not_ours);
         finish(std::bind_front(on_marked, marked_.load()));
       } catch (const Error& error) {
         spdlog::warn("{}", error.what());

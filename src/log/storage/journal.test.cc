@@ -125,6 +125,7 @@ TEST_F(JournalTest, RefusesABackupOverAFreshStartThatRanForLonger) {
     const ServiceOptions other_options{.run = run};
     Store other(other_options, other_disk, {[] {}, {}});
     for (int frame = 0; frame < frames; ++frame) {
+      if (frame != 0) other.save_node();  // A frame may hold two stamps.
       other.node().stamp = stamp + frame;
       other.save_node();
       other.flush();

@@ -98,9 +98,9 @@ class Replayer {
     for (const Frame& frame : synced_frames(at, bytes)) {
       // One journal's frames are in order, and only a bare one comes twice.
       if (frame.number < std::exchange(last_found_, frame.number)) mixed_at_ = number;
-      if (mixed_at_ != 0)
-        for_each_record(frame, [&](const Record& record, size_t, size_t) { note_stamp(record); });
       if (frame.number < next_frame_) {
+        if (mixed_at_ != 0)
+          for_each_record(frame, [&](const Record& record, size_t, size_t) { note_stamp(record); });
         backup_went_on_ &= result_.extent.bare_frame && result_.extent.bare_frame->number == frame.number;
         continue;
       }
