@@ -22,4 +22,4 @@
 
 **Test:** The script, and `test_each_goes_on_as_the_release_did` for the surgery.
 
-**Cost:** A program with such rivals is traced twice more while it compiles, and its unread shots get the new choices. At distance 2, where rivals nearly tie, four kinds of noise gave 2,004 errors for 1,952 before, and a decoder's 2,011.
+**Cost:** A program with such rivals is traced twice more while it compiles, and [its rounds note the new choices](bug-a_programs_stored_shots_keep_their_outcomes.md). At distance 2, where rivals nearly tie, four kinds of noise gave 2,004 errors for 1,952 before, and a decoder's 2,011.

@@ -18,6 +18,7 @@ CompiledProgram::CompiledProgram(const CompiledCover& compiled)
   if (observables > kMaxProgramObservables)
     throw Error("it has {} observables, and the limit is {}", observables, kMaxProgramObservables);
   effects = find_effects(compiled, frames);
+  changes = find_changes(cover, frames, effects, effects);
   check_joins(model);
 }
 

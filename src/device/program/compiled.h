@@ -27,6 +27,7 @@ struct CompiledProgram {
   uint64_t fingerprint = 0;  ///< Of the steps and the inclusions.
   const Frames frames;
   Effects effects;
+  std::vector<std::vector<EdgeChange>> changes;  ///< By slot, under its own noise.
 
  private:
   void add_steps(const Cover::Shot& shot);

@@ -72,8 +72,9 @@ class CauseFinder {
         tracer_(fresh_tracer()),
         causes_(causes) {}
 
-  /// It adds, by edge, all the causes that other noise could choose among.
-  void run(std::multimap<uint32_t, Cause>& rivals) {
+  /// It adds, by edge, all the causes that other noise could choose among, and any that suits split errors
+  /// best.
+  void run(std::multimap<uint32_t, Cause>& rivals, std::map<uint32_t, Cause>& best) {
     alike_.resize(graph_.first_edge[first_detector_ + detectors_] - graph_.first_edge[first_detector_]);
     trace();
     for (uint32_t edge = graph_.first_edge[first_detector_]; const auto& all : std::exchange(alike_, {})) {
@@ -88,7 +89,7 @@ class CauseFinder {
     // One error's remainder may be another's known piece.
     while (std::ranges::count_if(splits, [&](const Split& split) { return explain_remainder(split); }) != 0)
       continue;
-    choose_for_splits();
+    choose_for_splits(best);
   }
 
   /// By use, as in `Effects`.
@@ -203,7 +204,7 @@ class CauseFinder {
   }
 
   /// Chooses again for the edges that have options, now with the errors that they are pieces of.
-  void choose_for_splits() {
+  void choose_for_splits(std::map<uint32_t, Cause>& best) {
     if (options_.empty()) return;
     const uint32_t first = options_.begin()->first;
     std::vector<PiecedError> errors;
@@ -230,7 +231,7 @@ class CauseFinder {
       add(split.chance, std::ranges::max_element(by_use, {}, chance)->second, split.edges);
     }
     const std::vector<uint32_t> chosen = choose_options(options_.rbegin()->first + 1 - first, errors);
-    for (const auto& [edge, options] : options_) causes_[edge] = options[chosen[edge - first]].likeliest;
+    for (const auto& [edge, options] : options_) best[edge] = options[chosen[edge - first]].likeliest;
   }
 
   /// What a watched edge flips of one use's bits, if it flips no earlier use's observable.
@@ -344,16 +345,22 @@ class EffectTable {
   EffectTable(const CompiledCover& compiled, const Frames& frames)
       : order_(compiled.cover.order), frames_(frames) {
     effects_.of_edges.resize(compiled.model.folding().slots());
+    effects_.best_of_edges = effects_.of_edges;
     for (size_t block = 0; block < order_.next.size(); block++)
       effects_.last_rounds.emplace_back(frames.own_observables(block).size());
   }
 
   /// For the next edge of a slot.
-  void add(uint32_t slot, const Effect& effect) {
-    if (effect.bits == BlockBits{}) return effects_.of_edges[slot].push_back(0);
-    const auto [known, is_new] = places_.try_emplace(effect, effects_.distinct.size());
-    if (is_new) effects_.distinct.push_back(effect);
-    effects_.of_edges[slot].push_back(known->second);
+  void add(const Cover::Place& at, const Cause& alone, const Cause& best) {
+    const auto place_of = [&](const Cause& cause) -> uint32_t {
+      if (cause.bits == BlockBits{}) return 0;
+      const Effect effect{at.use - cause.use, cause.bits};
+      const auto [known, is_new] = places_.try_emplace(effect, effects_.distinct.size());
+      if (is_new) effects_.distinct.push_back(effect);
+      return known->second;
+    };
+    effects_.of_edges[at.slot()].push_back(place_of(alone));
+    effects_.best_of_edges[at.slot()].push_back(place_of(best));
   }
 
   /// Makes the outcomes that an error flips wait for its edge. `path` runs from the error's block to the
@@ -382,10 +389,11 @@ Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
   const Cover& cover = compiled.cover;
   std::vector<Cause> causes(compiled.errors.graph.edges.size());
   std::multimap<uint32_t, Cause> rivals;
+  std::map<uint32_t, Cause> best;
   std::map<BlockId, BlockBits> constants;
   for (const Cover::Shot& shot : cover.shots) {
     CauseFinder finder(compiled, frames, shot, causes);
-    finder.run(rivals);
+    finder.run(rivals, best);
     for (size_t use = 0; const BlockBits& bits : finder.constants()) {
       const BlockId block = shot.path[use++];
       if (constants.try_emplace(block, bits).first->second == bits) continue;
@@ -408,7 +416,7 @@ Effects find_effects(const CompiledCover& compiled, const Frames& frames) {
             "Join the blocks that its detectors lie in",
             cover.order.describe(context.path));
       }
-      table.add(at.slot(), {static_cast<uint32_t>(at.use - cause.use), cause.bits});
+      table.add(at, cause, best.contains(number) && best[number].use >= first_use ? best[number] : cause);
       rivals.emplace(number, cause);
       while (const auto node = rivals.extract(number)) {
         const Cause& each = node.mapped();
@@ -435,7 +443,7 @@ std::vector<std::vector<EdgeChange>> find_changes(const Cover& cover, const Fram
     };
     for (EdgeIndex edge = 0; edge < first.of_edges[at.slot()].size(); edge++) {
       const Effect& was = first.distinct[first.of_edges[at.slot()][edge]];
-      const Effect& is = now.distinct[now.of_edges[at.slot()][edge]];
+      const Effect& is = now.distinct[now.best_of_edges[at.slot()][edge]];
       if (is != was && flips_of(is) != flips_of(was))
         changes[at.slot()].push_back({edge, {is.bits.begin(), is.bits.end()}, is.back});
     }
