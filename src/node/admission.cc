@@ -19,6 +19,13 @@ bool overloaded(bool was, uint64_t total, uint64_t bound) {
   return was ? total >= bound / 8 : nearly_full(total, bound);
 }
 
+/// What no reading could free of all these users' accounts.
+uint64_t lasting_bytes_of_all(const auto& users) {
+  uint64_t sum = 0;
+  for (const auto& [name, user] : users) sum += user.held.unread_bytes - user.readable_bytes;
+  return sum;
+}
+
 /// A bound that several share.
 struct SharedBound {
   uint64_t bound;
@@ -215,6 +222,12 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
   }
   if ((bytes <= kMaxBatchBytes && of_user == 0) || has_room_for_call(stream, bytes, of_user, of_node))
     return std::nullopt;
+  if (bytes > kMaxBatchBytes &&
+      ((stream.holding.needs_more_rounds &&
+        stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes) ||
+       lasting_bytes(stream) + bytes > stream.user->second.bounds.unread_bytes + kTrustedBytes ||
+       lasting_bytes_of_all(users_) + bytes > limits_.node.unread_bytes))
+    return BoundReached{"unread_bytes that unfinished windows leave for one call", {}, true};
   return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
 }
 
@@ -255,6 +268,9 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
     reached.is_hopeless = stream.holding.needs_more_rounds &&
                           (outgrew_node || lasting_bytes(stream) / 2 >=
                                                std::min(user.bounds.unread_bytes, limits_.node.unread_bytes));
+    // Several users' unfinished windows may fill the node together.
+    reached.is_hopeless |= stream.holding.needs_more_rounds && stream.run->first == 0 &&
+                           lasting_bytes_of_all(users_) / 2 >= limits_.node.unread_bytes;
     return reached;
   }
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;

@@ -64,6 +64,22 @@ TEST_F(AdmissionTest, ACallIsAdmittedWholeButOnlySoFarPastTheBounds) {
   EXPECT_TRUE(roomy.judge(1, kMib + 1, /*of_call=*/true));
 }
 
+TEST_F(AdmissionTest, UsersWhoseUnfinishedWindowsFillTheNodeHearThatNoReadingHelps) {
+  constexpr uint64_t kMib = 1 << 20;
+  Admission node{{.stream = {100, 500 * kMib}, .node = {1000, 32 * kMib}}};
+  node.add({.id = 1, .user = "ada"}, {400, 500 * kMib});
+  node.add({.id = 2, .user = "bob"}, {400, 500 * kMib});
+  for (const bool is_unfinished : {false, true}) {
+    const BoundReached opposite{.is_hopeless = !is_unfinished};
+    node.hold(1, {.unread_bytes = 20 * kMib, .needs_more_rounds = true});
+    node.hold(2, {.unread_bytes = 20 * kMib, .needs_more_rounds = is_unfinished});
+    EXPECT_FALSE(node.judge_call(1, kMib));
+    EXPECT_EQ(node.judge_call(1, 5 * kMib).value_or(opposite).is_hopeless, is_unfinished);
+    node.hold(2, {.unread_bytes = 44 * kMib, .needs_more_rounds = is_unfinished});
+    EXPECT_EQ(node.judge(1, kMib).value_or(opposite).is_hopeless, is_unfinished);
+  }
+}
+
 TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
   add(1, "ada", 0, 0);
   const auto bound_with = [&](Holding holding) {
