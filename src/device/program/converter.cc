@@ -14,7 +14,8 @@ struct State {
   Bytes sweep_bits;
   uint64_t held = 0;
   Bytes tape;
-  SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape)
+  bool has_best_effects = false;
+  SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape, has_best_effects)
 };
 
 }  // namespace
@@ -142,7 +143,8 @@ void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outb
   const std::span<const uint32_t> defects = runner_.run(program_->steps[slot], tape_, shot_.sweep_bits, none);
   items_.assign(defects.begin(), defects.end());
   items_.push_back(code_.slot_item(slot));
-  outbox.note_changes((noise_ ? noise_->changes : program_->changes)[slot]);
+  if (noise_ || shot_.has_best_effects)
+    outbox.note_changes((noise_ ? noise_->changes : program_->changes)[slot]);
   outbox.add_round(items_, is_last ? outbox.next().round_in_shot + 1 : kEndless);
 }
 
@@ -188,7 +190,8 @@ Bytes ProgramConverter::state() const {
                     shot_.parities,
                     shot_.sweep_bits,
                     tape_.held(),
-                    tape_.recent(tape_.held())});
+                    tape_.recent(tape_.held()),
+                    shot_.has_best_effects});
 }
 
 void ProgramConverter::check_is_own(ByteView state, const Extent& /*last*/) const {
@@ -203,7 +206,8 @@ void ProgramConverter::restore(ByteView bytes, const Extent& last) {
            {state.path.begin(), state.path.end()},
            state.round,
            std::move(state.parities),
-           std::move(state.sweep_bits)};
+           std::move(state.sweep_bits),
+           state.has_best_effects};
   bool is_sound =
       !state.path.empty() && state.path[0] < order_.next.size() && state.held <= 8 * state.tape.size();
   for (size_t use = 1; is_sound && use < state.path.size(); use++)

@@ -45,6 +45,8 @@ class ProgramConverter final : public Converter {
     /// Of the own observables of the path's last blocks: those that have no reading yet.
     std::vector<BlockBits> parities;
     Bytes sweep_bits;
+    /// The best effects suit only each other, so a shot that c689fd7a began gets none.
+    bool has_best_effects = true;
   };
 
   void check(BlockId block, const Measurements& piece) const;
