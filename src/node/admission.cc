@@ -227,7 +227,8 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
         stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes) ||
        lasting_bytes(stream) + bytes > stream.user->second.bounds.unread_bytes + kTrustedBytes ||
        lasting_bytes_of_all(users_) + bytes > limits_.node.unread_bytes))
-    return BoundReached{"unread_bytes that unfinished windows leave for one call", {}, true};
+    return BoundReached{
+        "unread_bytes that are left, so the shot can't be finished in calls so large", {}, true};
   return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
 }
 
