@@ -96,7 +96,10 @@ bool etcd_is_whole(Cluster& cluster) {
   });
   const size_t nodes = cluster.file.nodes.size();
   const Catalog catalog = newest_catalog(cluster);
-  const size_t at_work = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
+  const size_t at_work = std::ranges::count_if(catalog.members | std::views::values, [&](const Member& node) {
+    const auto is_held = [&](const auto& stream) { return stream.second.is_on(node.id); };
+    return !node.draining || std::ranges::any_of(catalog.streams, is_held);
+  });
   const bool all_vote = cluster.file.replicas == 0 && at_work >= kUsualVoters + 2;
   return voters == members.size() &&
          voters == (all_vote ? std::min(at_work, kMaxVoters) : std::min(nodes, kUsualVoters));

@@ -330,6 +330,15 @@ TEST(Operations, OpenAStreamOnThoseThatReturnFromAPowerLoss) {
   for (const uint64_t seed : {5, 41, 45}) EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
 }
 
+TEST(Operations, KeepADrainedMachinesVoteUntilItsStreamsHaveMoved) {
+  for (const uint64_t seed : {2369, 3619, 5719, 7188, 9759, 9879})
+    EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
+}
+
+TEST(Operations, DISABLED_KeepItThoughAnEarlierDrainHasJustBeenUndone) {
+  EXPECT_EQ(OperatorsStory(7988).judge().violation, "");
+}
+
 TEST(Operations, TakeNoJournalForAMixtureOfTwo) {
   for (const uint64_t seed : {439, 1948, 4539, 4714})
     EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;

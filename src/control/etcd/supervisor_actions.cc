@@ -15,6 +15,14 @@ namespace {
 using Kind = MembershipAction::Kind;
 using Policy = MembershipPolicy;
 
+/// Until they have moved, they outlast more failures than fewer voters would.
+bool has_streams_to_drain(const std::map<NodeId, Member>& nodes, const IndexedCatalog& catalog) {
+  const auto is_draining = [&](NodeId id) { return nodes.contains(id) && nodes.at(id).draining; };
+  return std::ranges::any_of(catalog->streams | std::views::values, [&](const StreamRecord& stream) {
+    return std::ranges::any_of(stream.replicas, is_draining);
+  });
+}
+
 }  // namespace
 
 // Once every member runs this program, so do the voters. So only they ask, and the others stay at rest.
@@ -84,7 +92,9 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {
         raise_version();
-        if (const size_t most = agreed_most_voters(quorum_->head.version); most != most_voters_)
+        if (const size_t most = agreed_most_voters(quorum_->head.version);
+            most > most_voters_ ||
+            (most < most_voters_ && !copy_.read(std::bind_front(has_streams_to_drain, nodes_))))
           host_.set_most_voters(most);
         if (server_.may_have_refused_callers()) restart_in_turn();
       } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
