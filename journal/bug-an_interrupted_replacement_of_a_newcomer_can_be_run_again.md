@@ -4,8 +4,10 @@
 
 **How it showed, and why:** Such a machine goes before its successor is registered. A command that was interrupted in between found neither, refused, and could leave the certificate valid.
 
-**Fix:** The machine stays in the cluster file until its successor is there. A second run knows it by that, or by its revoked certificate, and sees it off again.
+**Fix:** A second run knows the machine by its certificate or the cluster file, as `machine remove` does, and sees it off again.
 
-**Test:** `tests/bugs/fixed/an_interrupted_replacement_of_a_newcomer_can_be_run_again.py`.
+**What failed:** Leaving it in the file until its successor was there. Another tester refused or interrupted the command, and the file's extra node then kept two of three from resuming.
+
+**Tests:** This script, `a_refused_replacement_costs_no_majority.py` and `an_interrupted_replacement_costs_no_majority.py`, in `tests/bugs/fixed`.
 
 **Cost:** None.

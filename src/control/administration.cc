@@ -75,14 +75,6 @@ Member with_rack(Member member, std::optional<NodeId> replaces, const Catalog& c
   return member;
 }
 
-/// Whether it never came. Once it is removed, only the file or its revoked certificate tells of it.
-bool was_only_awaited(NodeId id, const Catalog& catalog, const ClusterFile& file) {
-  if (catalog.members.contains(id)) return catalog.has_never_come(id);
-  return !catalog.has_removed(id) &&
-         (file.members().contains(id) ||
-          std::ranges::count(catalog.revoked_machines, id, &RevokedMachine::node) != 0);
-}
-
 /// A machine changes its rack with all its nodes.
 SetRacks rack_of_machine(const Member& member, const Catalog& catalog) {
   SetRacks change;
@@ -185,9 +177,13 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   if (replaces == member.id) throw Error("a replacement needs an id of its own");
   const Catalog before = change(NoChange{});
   // One that never came goes first, so this may be a second run.
-  const std::optional<NodeId> awaited = replaces && was_only_awaited(*replaces, before, cluster_)
-                                            ? std::exchange(replaces, std::nullopt)
-                                            : std::nullopt;
+  const auto was_only_awaited = [&](NodeId id) {
+    if (before.members.contains(id)) return before.has_never_come(id);
+    return !before.has_removed(id) &&
+           (cluster_.members().contains(id) || !serials_of_node(id, before).empty());
+  };
+  const std::optional<NodeId> awaited =
+      replaces && was_only_awaited(*replaces) ? std::exchange(replaces, std::nullopt) : std::nullopt;
   if (replaces && !before.members.contains(*replaces) && before.has_never_come(member.id)) replaces.reset();
   if (replaces && !before.members.contains(*replaces)) {
     const auto successor = before.members.find(member.id);
@@ -199,11 +195,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   }
 
   const Member arriving = with_rack(member, awaited ? awaited : replaces, before, cluster_);
-  if (awaited) {  // It stays in the file until its successor is there.
-    check_recovery_can_spare(*awaited);
-    change(RemoveNode{*awaited});
-    see_off(*awaited);
-  }
+  if (awaited) take_out(*awaited);
   Catalog registered = register_in_turn(arriving);
   if (registered.members.contains(member.id) && registered.members.at(member.id).rack != arriving.rack)
     registered = change(rack_of_machine(arriving, registered));
