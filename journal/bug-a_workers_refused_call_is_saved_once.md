@@ -12,3 +12,6 @@ A call that is refused after all goes on waiting, and after 10 s without progres
 
 **Cost:** A worker that is its own reader can no longer append more than there is room for in one call of over 65,536 rounds or 4 MiB: that now gives `TimeoutError`. The test that did so with 7 million rounds was split into one for each case.
 An idle worker on a full stream asks its nodes five times a second.
+
+**The finder's script** gives up after 200 tries, and starts its reader after 5 s. A quiet machine now uses up the tries first, so it ends with 150,000 shots, none lost or doubled.
+Its copy in `tests/bugs/replaced` starts the reader after 100 refusals at the latest, and asserts the same.

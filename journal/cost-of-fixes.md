@@ -27,3 +27,18 @@ Since 371d9425 an acknowledgement [waits for one more sync](bug-a_flipped_bit_in
 | 4 | 7.8, 7.6 | 15.6, 15.3 | 100.7, 97.2 | 21.0, 20.0 | 3.1, 0.5 |
 
 A slower disk would show the second sync, and so might `--low_latency`. Neither was timed.
+
+## With the later fixes, and `low_latency`
+
+These turns are of c689fd7a and eb9093ac. After the night, each ran `bench/reaction.py --seconds 5`, without and with `--low_latency`. Nothing of the night was refused, wrong or missing.
+The first three runs were far slower, with their acknowledgements, which suggests the host's disk. In those, streams passed 50 ms.
+
+| Turn | Median lag, ms | p99 lag, ms | Nodes' CPU, s | One stream: median, ms | p99 | `low_latency`: median, ms | p99 |
+|---|---|---|---|---|---|---|---|
+| Warm-up | 10.2, 41.0 | 88, 178 | 195, 221 | 2.8, 4.9 | 5.5, 8.1 | 2.1, 2.9 | 6.5, 7.3 |
+| 1 | 12.9, 7.7 | 237, 15.6 | 200, 180 | 2.7, 2.7 | 4.5, 4.6 | 1.3, 1.7 | 2.8, 2.9 |
+| 2 | 7.2, 7.9 | 14.7, 17.7 | 165, 176 | 2.6, 2.8 | 4.4, 4.6 | 1.2, 1.8 | 2.2, 2.6 |
+| 3 | 7.4, 8.4 | 14.9, 16.8 | 170, 181 | 2.7, 2.8 | 4.6, 4.4 | 1.3, 2.0 | 2.8, 2.9 |
+
+In the two quiet turns the night's p99 is 2 to 3 ms later, and the nodes take 7% more CPU. The fixed build waited longer for the host's cores in both: 4 and 9 s, against 0.2 and 1.
+One stream's acknowledgements come about 0.6 ms later, and with `low_latency` so do its corrections.

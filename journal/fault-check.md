@@ -1165,3 +1165,36 @@ Not checked: the night's load, racks or an upgrade on separate machines; a live 
   streams. That node had met no failed write, and was `serving` with no stream behind. Probably its journal was reusing spare segments,
   which need no new room. `full-disk` now takes those too, and the ninth check's four runs of it passed.
 - The changed `Deleting` test failed in a test program that had been linked before the last edit to the client. Built afresh, it passed.
+
+## The record at 92643f1b
+
+By a model that wrote none of the code, with its own clients and checker, on unchanged programs. They had four cores of a busy machine, so no time was judged. Fixes followed it.
+
+**Method.** Nodes had TLS and a network namespace each, and a kill lost unsynced journal writes, except in r2 and r10. Producers, consumers, devices, soft devices and programs logged all that they sent and got.
+The checker judged order, acknowledgements, fences, cursors and tallies. It compared edges with Stim's model and the syndrome, predictions and gaps with the decoder in process, and a sample with the reference.
+Faults included kills, pauses, cuts, power loss, delayed and garbled links, full, old, wiped and moved disks, removed files, drains and replacements. Jobs' counts had to equal a local sweep's.
+Of 53 errors planted in one record, it found 50. It missed three lost cursors, which show only if a later consumer opens.
+
+| Run | Nodes, replicas | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| r1 | 3, all | 39 | 161 | 77,785 | 484 | Held |
+| r2 | 3, all | 29 | 63 | 19,069 | 187 | Held. A hang was the harness's own. |
+| r3 | 3, all | 41 | 68 | 44,002 | 131 | Held |
+| r4 | 3, all | 21 | 112 | 52,029 | 240 | Held |
+| r5 | 3, all | 37 | 125 | 58,686 | 312 | Held |
+| r6 | 7, 3 | 20 | 115 | 52,714 | 261 | Held. Three of 13 drains failed while the cluster was out of reach. |
+| r7 | 5, all | 38 | Only jobs | | | Held |
+| r8 | 3, all | 20 | 60 | 32,071 | 165 | Held. A hang was the harness's own. |
+| r9 | 5, all | 31 | 57 | 24,741 | 82 | Held. One program had no update for 87 s under faults, unexplained. |
+| r10 | 3, all | 14 | 57 | 24,675 | 99 | Held |
+
+| Other runs | What | Result |
+|---|---|---|
+| c1 | Long windows with seals, each round compared with `ShotDecoder`: 62 faults, 243,248 rounds | None wrong. A consumer with a forced grid got nothing for 40 s among constant kills, unexplained. Its seed held without faults. |
+| c2, c5 | The same: 86 faults, 1,329,921 rounds | Held |
+| c3 | The same on disks of 1.1 GB: 43 faults, 279,807 rounds | None wrong. An unread stream past the disks' bound [stopped the others](bug-a_dead_consumer_on_a_shrunken_disk_stops_no_other_user.md). |
+| c4 | 227 stops and kills of units, 2,951,669 rounds | Held |
+| l1 to l6 | 41 lasting faults of a minority, under each of which streams, programs and jobs must end | 40 held. [Lost large packets](bug-one_machine_that_loses_large_packets_stops_no_job.md) didn't. |
+| s1, s2 | 11 restores of all nodes, under live clients and a job | Held |
+
+It also found [a removed mark](bug-a_rewritten_journal_resumes_after_a_power_loss.md). It ran no wrong clocks, upgrades, racks or splitting, and counted no relays, hedges or batons.
