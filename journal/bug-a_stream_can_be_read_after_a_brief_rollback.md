@@ -21,6 +21,3 @@ it.
 
 **What was tried first:** Checking only the cursor. The story's test then showed the voters dropping rounds that they had
 acknowledged since, before any operator had been asked.
-
-**Its script** needs two old disks that resume, which copies no longer do. A version that hides the copying failed once on two crowded cores, before its own check:
-the two nodes didn't serve within a minute. The cause wasn't found, so the project doesn't keep it.
