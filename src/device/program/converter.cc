@@ -143,8 +143,7 @@ void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outb
   const std::span<const uint32_t> defects = runner_.run(program_->steps[slot], tape_, shot_.sweep_bits, none);
   items_.assign(defects.begin(), defects.end());
   items_.push_back(code_.slot_item(slot));
-  if (noise_ || shot_.has_best_effects)
-    outbox.note_changes((noise_ ? noise_->changes : program_->changes)[slot]);
+  if (shot_.has_best_effects) outbox.note_changes((noise_ ? noise_->changes : program_->changes)[slot]);
   outbox.add_round(items_, is_last ? outbox.next().round_in_shot + 1 : kEndless);
 }
 
