@@ -222,9 +222,10 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
   }
   if ((bytes <= kMaxBatchBytes && of_user == 0) || has_room_for_call(stream, bytes, of_user, of_node))
     return std::nullopt;
-  if (bytes > kMaxBatchBytes &&
-      ((stream.holding.needs_more_rounds &&
-        stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes) ||
+  // A stream within its reserve holds up no other, so it can wait for their shots to end.
+  if (bytes > kMaxBatchBytes && stream.holding.needs_more_rounds &&
+      stream.holding.unread_bytes > stream.holding.reserved_bytes &&
+      (stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes ||
        lasting_bytes(stream) + bytes > stream.user->second.bounds.unread_bytes + kTrustedBytes ||
        lasting_bytes_of_all(users_) + bytes > limits_.node.unread_bytes))
     return BoundReached{
