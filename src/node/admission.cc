@@ -272,6 +272,7 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
                                                std::min(user.bounds.unread_bytes, limits_.node.unread_bytes));
     // Several users' unfinished windows may fill the node together.
     reached.is_hopeless |= stream.holding.needs_more_rounds && stream.run->first == 0 &&
+                           stream.holding.unread_bytes > stream.holding.reserved_bytes &&
                            lasting_bytes_of_all(users_) / 2 >= limits_.node.unread_bytes;
     return reached;
   }

@@ -78,6 +78,9 @@ TEST_F(AdmissionTest, UsersWhoseUnfinishedWindowsFillTheNodeHearThatNoReadingHel
     node.hold(2, {.unread_bytes = 44 * kMib, .needs_more_rounds = is_unfinished});
     EXPECT_EQ(node.judge(1, kMib).value_or(opposite).is_hopeless, is_unfinished);
   }
+  node.add({.id = 3, .user = "cy"}, {400, 500 * kMib});
+  node.hold(3, {.reserved_bytes = 1000, .needs_more_rounds = true});
+  EXPECT_FALSE(node.judge(3, kMib).value_or(BoundReached{.is_hopeless = true}).is_hopeless);
 }
 
 TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
