@@ -16,3 +16,4 @@ copy. At equal revisions, machines, users and jobs are compared too.
 **Test:** `test_an_etcd_that_has_lost_a_record_newer_than_its_nodes_copy_is_replaced` and `History.SeesAJobOrARevocationThatAStoreHasLost`.
 
 **Cost:** Such a start reads one more store. If just a quorum is up, their copies are all behind and one store is damaged, nobody knows which. They wait for another voter or for `recover`, and say so.
+We provoked that twice on three nodes at ded6176b. The two didn't serve in 30 s, and each named the other's store. Starting the third ended it once, and `recover` once, with the stream whole. Without the damage the two served.

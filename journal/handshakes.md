@@ -29,3 +29,8 @@ The cores are those of threads that were still running, so they leave out the as
 
 A handshake of a link for rounds ran on the loop, at both ends. A machine that returns to a cluster of 80 takes 80 of them at once, and each survivor ten or more from a rack.
 Each loop now has a thread for them, from its first handshake on. That change wasn't timed by itself.
+
+## The starved job, again
+
+At ded6176b, `night.toml` at scale 0.05 started twice on 25 nodes with TLS on four cores. Both times most nodes lost the quorum within 15 s. The first run was ended 30 s after the job's submission. In the second the quorum came and went,
+and the job of 30 s hadn't ended after five minutes. That settles nothing about handshakes: other work shared the cores, at a load average of 190 to 370 on 32, and the second run was at its memory limit of 16 GiB.
