@@ -185,6 +185,21 @@ def test_a_task_that_splitting_refuses_costs_no_other_its_estimate() -> None:
         seamgrid.estimate(tasks[1:], max_relative_error=0.1, seed=1)
 
 
+def test_a_jobs_refused_task_only_warns(cluster_file: Path) -> None:
+    tasks = [sinter.Task(circuit=modular_memory(distance=3, rounds=3, p_bulk=0, p_seam=p)) for p in (0.02, 0)]
+    cluster = seamgrid.Cluster(cluster_file)
+    some, every = (
+        cluster.submit(each, estimator="splitting", max_relative_error=0.1, seed=1)
+        for each in (tasks, tasks[1:])
+    )
+    with pytest.warns(match=r"tasks\[1\] could not go on"):
+        assert [bool(each.per_shot) for each in some.wait().estimates()] == [True, False]
+    with pytest.raises(seamgrid.Error, match="has failed"):
+        every.wait()
+    some.delete()
+    every.delete()
+
+
 def test_a_job_that_is_opened_again_gives_the_same_results(cluster_file: Path) -> None:
     tasks = [sinter.Task(circuit=vote(0.02 * n), json_metadata=["n", n, "\x7f\né"]) for n in range(1, 7)]
     tasks[1:1] = [

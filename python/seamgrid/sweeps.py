@@ -4,21 +4,23 @@ import hashlib
 import json
 import os
 import tempfile
+import tomllib
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
+from itertools import chain
 from operator import add
 from pathlib import Path
 from typing import Any, TypeVar
 
 import sinter
 
-from seamgrid._core import RULE_VERSION, Error
+from seamgrid._core import DEFAULT_RULE, RULE_VERSION, Error
 from seamgrid._history import stating
 from seamgrid._kept_tasks import WORKLOAD
-from seamgrid._points import Interval
+from seamgrid._points import EARLIER_SPLITTING, Interval
 from seamgrid._program import run_program
 from seamgrid._rival_rows import rivals_of, row_of_rival
 from seamgrid._sources import read_source
@@ -53,7 +55,7 @@ class Estimate:
 
 def _ids_in(out: Path, run: int) -> list[str]:
     (record,) = (each for each in json.loads((out / "run.json").read_bytes())["runs"] if each["run"] == run)
-    return [each["strong_id"] for each in record["entries"]]
+    return [each["strong_id"] for each in record.get("entries", ())]  # 0.3.0 wrote none.
 
 
 def _points_of(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
@@ -188,6 +190,34 @@ def _why_failed(report: Any, strong_id: str) -> str:
     return next((each.removeprefix(prefix) for each in report["failures"] if each.startswith(prefix)), "")
 
 
+def _warns_instead(entries: list[Entry], out: Path, report: Any) -> bool:
+    """Warns of a failed run's failed points, if nothing else went wrong and other points ended well."""
+    points = _points_of(entries, out, report["run"]) if entries else []
+    origins = {point.strong_id: entry.origin for point, entry in zip(points, entries, strict=True)}
+    reasons = {key: _why_failed(report, key) for key in _ids_in(out, report["run"])}
+    failed = {key: reason for key, reason in reasons.items() if reason}
+    if report["wrong"] or report["missing"] or not 0 < len(report["failures"]) == len(failed) < len(reasons):
+        return False
+    for key, reason in failed.items():
+        warnings.warn(f"{origins.get(key, key[:16])} could not go on: {reason}", stacklevel=4)
+    return True
+
+
+def _in_order_of(workload: str, results: list[Result]) -> list[Result]:
+    """0.3.0 left no note of a job's tasks, but wrote them in order."""
+    places: dict[tuple[str, str | None], int] = {}
+    for table in tomllib.loads(workload)["streams"]:
+        rules = [table.get("rule", DEFAULT_RULE), table.get("compare_with", [])]
+        for rule in chain.from_iterable(map(names_in, rules)):
+            places.setdefault((str(table.get("circuit")), rule), len(places))
+
+    def place(each: Result) -> int:
+        rule = rule_of(each.decoder.removesuffix(EARLIER_SPLITTING))
+        return places.get((each.json_metadata.get("file"), rule), len(places))
+
+    return sorted(results, key=place)
+
+
 def _sweep(workload: Workload, out: Path, *, is_kept: bool, **options: Any) -> Any:
     """Returns the report. Points that fail only warn, unless all do."""
     interrupts: list[None] = []
@@ -200,21 +230,8 @@ def _sweep(workload: Workload, out: Path, *, is_kept: bool, **options: Any) -> A
             raise
         failure = error
     report = json.loads((out / "report.json").read_bytes())
-    if failure:
-        points = _points_of(workload.entries, out, report["run"]) if workload.entries else []
-        origins = {
-            point.strong_id: entry.origin for point, entry in zip(points, workload.entries, strict=True)
-        }
-        reasons = {key: _why_failed(report, key) for key in _ids_in(out, report["run"])}
-        failed = {key: reason for key, reason in reasons.items() if reason}
-        if (
-            report["wrong"]
-            or report["missing"]
-            or not 0 < len(report["failures"]) == len(failed) < len(reasons)
-        ):
-            raise failure
-        for key, reason in failed.items():
-            warnings.warn(f"{origins.get(key, key[:16])} could not go on: {reason}", stacklevel=3)
+    if failure and not _warns_instead(workload.entries, out, report):
+        raise failure
     if report["interrupted"] or interrupts:
         warnings.warn("the sweep was interrupted, so these are its results so far", stacklevel=3)
     return report
@@ -348,21 +365,21 @@ class Job:
     def _run(self, verb: str, **options: Any) -> str:
         return run_program("job", verb, self.id, cluster=self._cluster_file, **options)
 
-    def _read(self, read: Callable[[list[Entry], list[str], Path], list[Result]]) -> list[Result]:
+    @contextmanager
+    def _fetched(self) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
-            self._run("fetch", out=(out := Path(folder)), plots=False)
+            self._run("fetch", out=folder, plots=False)
+            yield Path(folder)
+
+    def _read(self, read: Callable[[list[Entry], list[str], Path], list[Result]]) -> list[Result]:
+        with self._fetched() as out:
             first, *later = json.loads((out / "run.json").read_bytes())["runs"]
             if self._entries or Path(first["source"]).name != WORKLOAD:
                 return read(self._entries, self._decoders, out)
             workload = (out / first["workload"]).read_text("utf-8")
             entries, decoders = noted_tasks(workload)
-            if not entries:  # 0.3.0 left no note, but wrote its tasks in order.
-                return sorted(
-                    read([], [], out),
-                    key=lambda each: workload.find(
-                        json.dumps(each.json_metadata.get("file"), ensure_ascii=False)
-                    ),
-                )
+            if not entries:
+                return _in_order_of(workload, read([], [], out))
             results = read(entries, decoders, out)
             ids = {each.strong_id for each in results}
             return results + [
@@ -374,8 +391,19 @@ class Job:
         return str(json.loads(self._run("show", json=True))["state"])
 
     def wait(self, *, print_progress: bool = False) -> "Job":
-        """Waits through any outage. Raises `Error` if it fails or is cancelled. Ctrl-C leaves it running."""
-        self._run("wait", print_progress=print_progress)
+        """Waits through any outage. Ctrl-C leaves it running.
+
+        Raises `Error` if it fails or is cancelled. But tasks that can't go on only warn, if others end well.
+        """
+        try:
+            self._run("wait", print_progress=print_progress)
+        except Error as error:
+            if "has failed: the point " not in str(error):
+                raise
+            with self._fetched() as out:
+                report = json.loads((out / "report.json").read_bytes())
+                if not _warns_instead(self._entries if report["run"] == 1 else [], out, report):
+                    raise
         return self
 
     def stats(self) -> list[sinter.TaskStats]:
