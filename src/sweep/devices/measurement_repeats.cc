@@ -46,16 +46,19 @@ struct Walk {
       is_past_first_noise |= noises != 0 && (measures(each) || each.gate->sort == Sort::kUnitary);
       follow(each.body, has_noise ? saturating_product(passes, each.passes) : passes);
       if (measures(each))
-        for_each_group_backwards(each, [&](auto targets) { count(targets, each.gate->basis, passes); });
+        for_each_group_backwards(each,
+                                 [&](auto targets) { count(targets, each.gate->basis, passes, has_noise); });
     }
   }
 
-  void count(std::span<const circuit::Target> targets, circuit::Pauli basis, uint64_t passes) {
+  void count(std::span<const circuit::Target> targets, circuit::Pauli basis, uint64_t passes,
+             bool may_be_wrong) {
     Product product;
     for (const circuit::Target& target : targets) product.emplace_back(target.index, target.pauli | basis);
     std::ranges::sort(product);
     if (std::exchange(noises_before[product], noises) != noises)
       counts[product] = saturating_sum(counts[product], passes);
+    if (may_be_wrong) noisy_counts[product] = saturating_sum(noisy_counts[product], passes);
   }
 
   uint64_t noises = 0;
@@ -63,7 +66,23 @@ struct Walk {
   bool has_later_noise = false;
   std::map<Product, uint64_t> noises_before;  ///< Its last measurement.
   std::map<Product, uint64_t> counts;
+  std::map<Product, uint64_t> noisy_counts;
 };
+
+/// Over the results, and not the products.
+uint64_t median_of(const std::map<Product, uint64_t>& counts) {
+  std::map<uint64_t, double> results_by_repeats;
+  double half = 0;
+  for (const auto& [product, count] : counts) {
+    results_by_repeats[count] += static_cast<double>(count);
+    half += static_cast<double>(count) / 2;
+  }
+  for (const auto& [repeats, results] : results_by_repeats) {
+    half -= results;
+    if (half < 0) return repeats;
+  }
+  return 0;
+}
 
 }  // namespace
 
@@ -71,17 +90,9 @@ CircuitLength length_of_circuit(std::string_view circuit) try {
   const auto parsed = circuit::parse_circuit(circuit, "the circuit");
   Walk walk;
   walk.follow(parsed.instructions, 1);
-  std::map<uint64_t, double> results_by_repeats;
-  double half = 0;
-  for (const auto& [product, count] : walk.counts) {
-    results_by_repeats[count] += static_cast<double>(count);
-    half += static_cast<double>(count) / 2;
-  }
-  for (const auto& [repeats, results] : results_by_repeats) {
-    half -= results;
-    if (half < 0) return {repeats, !walk.has_later_noise, layers_in(parsed.instructions)};
-  }
-  return {};
+  if (walk.counts.empty()) return {};
+  return {median_of(walk.counts), !walk.has_later_noise, layers_in(parsed.instructions),
+          median_of(walk.noisy_counts)};
 } catch (const Error&) {
   return {};
 }

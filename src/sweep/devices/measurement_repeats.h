@@ -13,6 +13,8 @@ struct CircuitLength {
   /// The most measurements that can follow one another. Each instruction counts as often as it measures any
   /// one qubit, since Stim joins equal instructions.
   uint64_t layers = 0;
+  /// As `repeats`, but of the measurements that have a chance of their own to be wrong.
+  uint64_t noisy_repeats = 0;
 };
 
 /// Empty if only Stim can read the text.

@@ -166,6 +166,13 @@ void add_circuits_facts(std::string_view circuit, SourceFacts& facts) {
   facts.has_one_layer_of_noise = length.has_one_layer_of_noise;
   facts.measurement_layers = length.layers;
   facts.rising_axes = rising_axes(circuit);
+  // People differ in whether a perfect last round counts. If the steps in time count it, the repeats don't.
+  const auto counts_it = [&](const Axis& axis) {
+    return axis.values == length.repeats + 1 && std::ranges::count(*facts.rising_axes, axis.index) != 0;
+  };
+  if (length.noisy_repeats != 0 && length.noisy_repeats + 1 == length.repeats && facts.rising_axes &&
+      std::ranges::any_of(facts.axes, counts_it))
+    facts.measurement_repeats = length.noisy_repeats;
 }
 
 /// The circuit's noise, with another error model for the decoder.
