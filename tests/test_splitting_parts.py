@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import shutil
 from pathlib import Path
 from typing import Any
@@ -114,6 +115,34 @@ def test_erasures_hide_no_failure_by_other_errors(tmp_path: Path) -> None:
 def test_faults_that_mislead_by_guidance_count(guides: int, is_joined: bool, tmp_path: Path) -> None:
     noise, model, chance = few_faults.falsely_guided_links(guides, is_joined)
     assert estimate(tmp_path, {"circuit": str(noise), "decoder_dem": str(model)})["per_shot_high"] > chance
+
+
+def among_harmless_bursts(codes: Codes, harmful: list[str], others: list[str]) -> str:
+    """Each has one of `others`, and the rest of its edges on no chain."""
+    aside = list(itertools.islice(codes.detectors, 40))
+    harmless = ([*three, one] for three in itertools.combinations(aside, 3) for one in others)
+    bursts = (" ^ ".join(burst) for burst in (harmful, *harmless))
+    lines = [*(f"error(0.001) {edge}" for edge in aside), *(f"error(1e-8) {burst}" for burst in bursts)]
+    return "\n".join([str(codes), *lines])
+
+
+@pytest.mark.parametrize("places", [(3, 4, 5, 6), (0, 3, 7, 10)])
+def test_one_harmful_burst_counts_among_very_many_harmless_ones(
+    places: tuple[int, ...], tmp_path: Path
+) -> None:
+    codes = Codes()
+    links = codes.add([0.001] * 11)
+    model = among_harmless_bursts(codes, [links[place] for place in places], links)
+    flips = np.array([*itertools.product([False, True], repeat=11)])
+    events = np.pad(np.diff(flips), ((0, 0), (0, 40)))
+    wrong = flips[
+        Decoder(stim.DetectorErrorModel(model), rule="plain").decode_batch(events)[:, 0] != flips[:, 0]
+    ]
+    p = 0.001 + 1e-8 * math.comb(40, 3)
+    without, with_it = (
+        np.where(wrong ^ np.isin(range(11), burst), p, 1 - p).prod(axis=1).sum() for burst in ((), places)
+    )
+    assert_near(estimate(tmp_path, {"dem": model}, rule="plain"), without + 1e-8 * with_it)
 
 
 QUIET_NEIGHBOURS = {"rare links": [3e-3] * 12 + [1e-5, 1e-7, 1e-9, 1e-11] * 2 + [1e-13], "long": [1e-4] * 201}

@@ -92,16 +92,16 @@ std::vector<uint32_t> Graph::near(uint32_t start, Weight weight) const {
   return found;
 }
 
+}  // namespace
+
 FaultSize size_of_burst(int64_t edges) {
   return FaultSize(static_cast<int>(FaultSize::kEdge) +
                    std::bit_width(std::max<uint64_t>(std::abs(edges), 2) - 1));
 }
 
-}  // namespace
-
 FaultSizes fault_sizes(const FaultSpace& space, Judge& judge) {
   Graph graph(space);
-  const int64_t usual_edges = judge.correction_edges({});
+  const int64_t usual_edges = std::ssize(judge.correction({}));
   FaultSizes sizes(space.tables.size());
   for (uint32_t round = 0; round < space.rounds(); ++round) {
     std::vector<FaultSize>& of_table = sizes[space.table_of[round]];
@@ -114,7 +114,7 @@ FaultSizes fault_sizes(const FaultSpace& space, Judge& judge) {
       const std::optional<FaultSize> size =
           fails[i] ? FaultSize::kFatal
                    : graph.size_of(table.targets_of(table.all[i]), space.first_detector[round]);
-      of_table.push_back(size ? *size : size_of_burst(judge.correction_edges(shots[i]) - usual_edges));
+      of_table.push_back(size ? *size : size_of_burst(std::ssize(judge.correction(shots[i])) - usual_edges));
     }
   }
   return sizes;

@@ -12,6 +12,8 @@ enum class FaultSize : uint8_t {
   // Any other is a burst. Its size is that of an edge, plus the binary logarithm of its correction's edges.
 };
 
+FaultSize size_of_burst(int64_t edges);
+
 /// By table of the space, and by mechanism.
 using FaultSizes = std::vector<std::vector<FaultSize>>;
 

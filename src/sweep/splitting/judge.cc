@@ -34,21 +34,27 @@ Judge::Judge(const FaultSpace& space, const KernelModel& tables, Rule rule, std:
 std::span<const uint8_t> Judge::failures(std::span<const Faults> shots, Watched watched) {
   failures_.clear();
   for (size_t first = 0; first < shots.size(); first += together_) {
-    if (gives_up_()) throw GivenUp();
+    check_in();
     judge_together(shots.subspan(first, std::min(together_, shots.size() - first)), watched);
   }
   decoded_ += shots.size();
   return failures_;
 }
 
-int64_t Judge::correction_edges(const Faults& faults) {
-  if (gives_up_()) throw GivenUp();
+std::vector<size_t> Judge::correction(const Faults& faults) {
+  check_in();
   defects_.clear();
   flipped_.assign(words_, 0);
   add_shot(faults, flipped_);
   RoundLists corrections;
   if (!decoder_.decode(space_.rounds(), defects_, corrections)) throw_uncorrected();
-  return std::ssize(corrections.items);
+  std::vector<size_t> edges;
+  for (size_t round = 0, first = 0; round < space_.rounds(); ++round) {
+    for (const EdgeIndex edge : corrections[round]) edges.push_back(first + edge);
+    first += space_.device.model.kind(round, space_.rounds()).edges.size();
+  }
+  std::ranges::sort(edges);
+  return edges;
 }
 
 void Judge::judge_together(std::span<const Faults> shots, Watched watched) {

@@ -24,8 +24,13 @@ class Judge {
   /// By shot: 1 if it fails. It lasts until the next call. Throws `GivenUp`, or
   /// `Error` if no correction cancels some shot's syndrome.
   std::span<const uint8_t> failures(std::span<const Faults> shots, Watched watched = {});
-  /// How many edges correct this shot. It leaves the result of `failures` alone.
-  int64_t correction_edges(const Faults& faults);
+  /// The edges that correct this shot, numbered through its rounds, and sorted. It leaves the result of
+  /// `failures` alone.
+  std::vector<size_t> correction(const Faults& faults);
+  /// May throw `GivenUp`.
+  void check_in() const {
+    if (gives_up_()) throw GivenUp();
+  }
 
   uint32_t detectors() const { return space_.first_detector.back(); }
   uint64_t decoded() const { return decoded_; }

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "sweep/check/reference_sampler.h"
 #include "sweep/splitting/few_faults.h"
+#include "sweep/splitting/harmful_bursts.h"
 #include "sweep/splitting/policy.h"
 #include "sweep/splitting/weak_spots.h"
 
@@ -49,8 +50,9 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
     parts.push_back({{all}, {{Ladder::find(whole, judge, dice)}}});
     return;
   }
-  const FaultSizes sizes = fault_sizes(space, judge);
+  FaultSizes sizes = fault_sizes(space, judge);
   const ShotGraph graph(space, sizes);
+  set_harmful_bursts_apart(graph, judge, sizes);
   std::vector<StrataSearch> searches;  // As in `parts`.
   const auto add_part = [&](size_t place, const Spot& spot, size_t known) {
     parts.insert(parts.begin() + static_cast<ptrdiff_t>(place), {spot, {}, known});
