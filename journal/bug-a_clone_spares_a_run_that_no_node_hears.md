@@ -8,6 +8,14 @@
 
 **What remains.** If no node has a connection from the original, a clone still deletes its streams (`tests/bugs/open/a_clone_spares_a_run_that_no_node_hears.py`). It sees the same disk and the same cluster as the original would after a reboot, so no rule can tell them apart.
 
+So on that one view, a run must delete the streams for one promise, and spare them for the other. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Wait for the original | It may be paused or cut off for any time. |
+| Compare the hardware | A clone may boot on the same machine, and a real successor on another, as over NFS. |
+| Delete only with the lock's proof | It would end this bug. But every power loss or reboot would then leave a run's streams and last tallies on the cluster, against its user's limits. |
+
 **Tests.** The first two of `test_others_runs.py`. They stand in for a clone by another boot id, and locks that always succeed.
 
 **Cost.** A short run just after a power loss may leave the old streams to the next, with a warning.

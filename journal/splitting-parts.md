@@ -31,6 +31,10 @@ Those fell on paper. None was built.
 `bench/splitting.py patches --models 400 --error 0.15` ran seeds 1000 to 1399 at 4c2de180. Only seeds up to 70 were looked at while designing. All 400 got a rate, from 0.82 to 1.19 of the exact one. 399 intervals covered it, and one lay above.
 The median took 1.8 s of CPU time, and the longest 78 s. Those codes are small, and have one round. The finder's surface codes over many rounds are in the bugs' entries.
 
+At 92643f1b, seeds 2000 to 2399 all got a rate, from 0.74 to 1.13 of the exact one, and all 400 intervals covered it. CI runs only 12 such circuits, and allows each four standard errors.
+At 1659ec20, the three points of the manual's workload and the tutorial's six, run as a workload, all got rates. The tutorial's distances came out as 17.8, 19.7 and 24.6.
+Short buffers, and dropouts in surface codes, are still unchecked.
+
 ## Cost
 
 CPU seconds to 10% for the built-in circuit at d=11, with 0.1% and a 1% seam, in turn on a busy Xeon. Its count is 4.88e-8 a round.
