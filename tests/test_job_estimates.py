@@ -143,17 +143,20 @@ def test_gaps_that_fall_behind_show_as_lag(make_cluster: MakeCluster, tmp_path: 
 
 
 def test_gaps_keep_to_their_users_memory(make_cluster: MakeCluster, tmp_path: Path) -> None:
-    cluster = make_cluster(1, "--units", 1)
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:2])  # Each thread for gaps still takes the memory of one shot.
+    try:
+        cluster = make_cluster(1, "--units", 1)
+    finally:
+        os.sched_setaffinity(0, cores)
     cluster.run("user", "limit", "default", "--model_mib", 16)
-    # Each of the user's threads for gaps still takes the memory of one stream, which is 25 MB.
-    threads = 1 + len(os.sched_getaffinity(0)) // 4
-    noises = [1e-4 + 1e-6 * point for point in range(24 + 2 * threads)]
+    noises = [1e-4 + 1e-6 * point for point in range(28)]
     entry = {"distance": 5, "p_bulk": noises, "p_seam": 1e-3, "rounds_per_shot": 3500, "gaps": True}
     endless = {**SMALL, "rate": 0.001, "stop_s": 10**6}  # The generator lasts as long as the job.
     job = Job(cluster, Sweep(tmp_path, {**entry, "rate": 3500, "max_shots": 2}, endless))
     wait_until(lambda: job.shots().count(2) == len(noises))
     (generator,) = generators_of(cluster.node(0)["pid"])
-    assert peak_mib(generator) < 300 + 50 * threads
+    assert peak_mib(generator) < 350
 
 
 def test_a_window_too_large_for_the_reference_is_not_compared(
