@@ -23,6 +23,6 @@ The test's own seed gives 43 ms. Its slow syncs came too early for the fix to he
 
 **Wrong guess:** The hand-overs, which come 9 s later.
 
-**Test:** That test, as it first was.
+**Test:** That test, as it first was. A script in `tests/bugs/open` runs it on 100 seeds.
 
 **Cost:** One message to each client for each return. A connection that is silent for another reason may be dropped after 1 s, and not 3.

@@ -376,3 +376,45 @@ Models that wrote none of the code judged the other changes by reading. One more
 The other scripts that moved to `tests/bugs/fixed` are unchanged.
 
 Seven fuzz corpora grew from 2,383 entries to 3,808, and 777 of the old ones went. `scripts/fuzz` keeps only inputs that add coverage. Their coverage wasn't compared for this page.
+
+## From 58329b0 on
+
+A model that wrote none of the code read the changes up to 8a1369e, and compared each new script in `tests/bugs/replaced` with its original. It ran nothing.
+
+### Looser, narrower or reversed
+
+| Test | Verdict |
+|---|---|
+| `Misgivings.AMajorityOfCopiesResumes…`, `SoDoesAStreamThatIsOpened…`, and the set-up of `AnEarlierRestore…` | **Reversed** on purpose. Two copies of three now need an operator's order, since resuming without one lost rounds. The first checks that they wait, and all want the same rounds afterwards. Copies of every disk must still resume unaided. |
+| The replaced scripts `recover_keeps_or_names_a_stream_*` and `recover_keeps_what_a_running_job_*`; `test_forks.py`, `test_undone_deletions.py`, and four scripts on two histories | **Their fault changed**, for that reason. They touch the restored files, so that two old disks still resume and a second history arises. Assertions and timing are the same. The originals now fail in their set-up. Few of these stories are also run with known copies and an order. |
+| `test_a_newcomer_beside_a_dead_node_may_lose_its_disk` | **Narrower**. The newcomer need not vote before it loses its disk, since [that vote did harm](bug-a_newcomer_that_starts_again_stops_no_catalog.md). The faults are the same, and all four must now vote in the end. |
+| `test_a_seed_repeats_a_point_whatever_its_streams_speeds` | **Its workload changed after it failed.** With `logged = true` it still catches counts that depend on speed. But without that key, adding `start_s` now changes a seed's counts, which it used to forbid. That is [a fix's recorded cost](bug-a_sweep_on_a_cluster_counts_what_its_job_does.md). |
+| The replaced script `long_runs_of_splitting_starve_no_other_user` | **Its workload and clock changed.** 1,000 rounds are now refused, so it has 770, and checks that no such run has ended. The 30 s are the generator's CPU time, on two cores: stricter on an idle machine, and looser on a busy one. The second job is cancelled, and no longer ends by itself. Nobody has seen this copy fail without the fix. |
+| The replaced script `a_workers_refused_call_is_saved_once` | **Its timing changed**, and it is as strict. Its consumer starts after 100 refusals, if those take under 5 s, so that a quick machine doesn't use up its 200 tries first. It still needs the exact shots and errors. A slow consumer could still use up the rest. |
+| `test_unread_rounds_are_refused_before_*`, `a_job_starts_promptly_beside_a_nearly_full_disk` | **Reversed** for a full node without streams, which is [`serving` again](bug-a_small_disk_is_not_filled_for_good.md). The first adds a stream to see `failing`, and checks that `status --wait_s` fails without one. The second keeps its 28 s. |
+| `JournalTest.RefusesTheFilesOfTwoJournals…` | Every refusal stays. The mixture that must be accepted is now in the other order. That is right: c689fd7a removes a segment of which it needs no frame, so it leaves the first order to nobody. |
+
+### Loosened, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `GreyJob.SoDoesTheLossOfTwoMachinesPower` | 58329b0 marked it as expected to fail, and enforced 80 ms for 50. That was openly recorded, but looser. | It is as it first was, with its limit and seed. But [its seed passes because the random draws moved](bug-two_returning_machines_delay_no_correction.md). The evidence for the fix is that 2 seeds of 100 fail, where 14 did. |
+| The replaced script `a_stream_can_be_read_after_a_brief_rollback` | Its first copy paused no node. It failed once in its set-up, and was withdrawn. | It is back, with the original's pause and assertions. It too touches the restored files. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_each_stage_is_printed_beside_its_floor` (92643f1) | As strict. It skips a warning above the table, and a missing heading still fails. |
+| `old_glibc_waits.cc` | As strict. It allows early wake-ups, as POSIX does, and still needs the timeout at its deadline and not before. |
+| `voters_are_spread`, `etcd_is_whole` | As strict, for new rules. The first wants the fewest drained voters, and then the best spread. The second wants an exact count, in which a drained machine counts while it holds a stream. |
+| `CopyMarks.*`, `Misgivings.AMoveToANewDisk…` | As strict. Nothing tells "surely" from "perhaps" any more, and every copy must still show. A lost mark passes for no copy only near a write, and a new test has the other case. |
+| `KernelTest::result_of` | As strict. It differs only for a dead check, where `ensemble` now runs no trials. |
+| `bins`, `Roster.*`, `run_and_sleep`, `test_job_upgrades.py`, and the log simulator's helpers | As strict: a new label is left out, and signatures changed. |
+| `test_a_call_to_nodes_without_grants_*` | Its body is the same, but runs against c689fd7a. On this release such a call must take nothing, which is stricter. |
+| `Members.AMajorityResumesThoughOneMissedAChange`, `Operations.*` | Stricter. An absent node must keep its vote, unless there is a spare. |
+| `test_gone_gives_the_place_*`, `test_stated_rounds.py` | Stricter: more cases, and a wrong count is refused where it only got a warning. |
+
+The other scripts that moved to `tests/bugs/fixed` are unchanged, and must now pass.
+
+Among the new tests, `test_a_job_that_has_its_room_back_*` checks nothing if a slow machine keeps its job stuck for over 30 s.
