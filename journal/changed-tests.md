@@ -390,7 +390,7 @@ A model that wrote none of the code read the changes up to 8a1369e, and compared
 | `test_a_newcomer_beside_a_dead_node_may_lose_its_disk` | **Narrower**. The newcomer need not vote before it loses its disk, since [that vote did harm](bug-a_newcomer_that_starts_again_stops_no_catalog.md). The faults are the same, and all four must now vote in the end. |
 | `test_a_seed_repeats_a_point_whatever_its_streams_speeds` | **Its workload changed after it failed.** With `logged = true` it still catches counts that depend on speed. But without that key, adding `start_s` now changes a seed's counts, which it used to forbid. That is [a fix's recorded cost](bug-a_sweep_on_a_cluster_counts_what_its_job_does.md). |
 | The replaced script `long_runs_of_splitting_starve_no_other_user` | **Its workload and clock changed.** 1,000 rounds are now refused, so it has 770, and checks that no such run has ended. The 30 s are the generator's CPU time, on two cores: stricter on an idle machine, and looser on a busy one. The second job is cancelled, and no longer ends by itself. Nobody has seen this copy fail without the fix. |
-| The replaced script `a_workers_refused_call_is_saved_once` | **Its timing changed**, and it is as strict. Its consumer starts after 100 refusals, if those take under 5 s, so that a quick machine doesn't use up its 200 tries first. It still needs the exact shots and errors. A slow consumer could still use up the rest. |
+| The replaced script `a_workers_refused_call_is_saved_once` | **Its timing changed**, and it is as strict. Its consumer starts after 100 refusals, if those take under 5 s, so that a quick machine doesn't use up its 200 tries first. It still needs the exact shots and errors. A slow consumer could still use up the rest. So its author then made each later try wait for the consumer. |
 | `test_unread_rounds_are_refused_before_*`, `a_job_starts_promptly_beside_a_nearly_full_disk` | **Reversed** for a full node without streams, which is [`serving` again](bug-a_small_disk_is_not_filled_for_good.md). The first adds a stream to see `failing`, and checks that `status --wait_s` fails without one. The second keeps its 28 s. |
 | `JournalTest.RefusesTheFilesOfTwoJournals…` | Every refusal stays. The mixture that must be accepted is now in the other order. That is right: c689fd7a removes a segment of which it needs no frame, so it leaves the first order to nobody. |
 

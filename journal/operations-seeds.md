@@ -15,4 +15,4 @@ The second run had 5,386 drains, 6,280 replacements (1,852 that a node missed), 
 | 628, 7508 | All nodes are healthy, but the number of voters isn't the one that the simulator requires. | Each drains a machine after another was put back to work. We infer that the number stayed at five, while the check now counts the drained machine that still holds streams. |
 | 8117 | Seven of twelve nodes, with four of five voters, don't resume after a power loss. They wait "to compare disks with a majority". | Not found. A spare had just taken a voter's place. |
 
-The last three passed at ded6176b. They are open, and have no pinned test yet.
+The last three passed at ded6176b. They are open, and `tests/bugs/open/the_clusters_simulator_passes_every_seed.py` runs them.

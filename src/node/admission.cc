@@ -227,7 +227,8 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
       stream.holding.unread_bytes > stream.holding.reserved_bytes &&
       (stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes ||
        lasting_bytes(stream) + bytes > stream.user->second.bounds.unread_bytes + kTrustedBytes ||
-       lasting_bytes_of_all(users_) + bytes > limits_.node.unread_bytes))
+       std::min(lasting_bytes_of_all(users_) + bytes, (lasting_bytes(stream) + bytes) * users_.size()) >
+           limits_.node.unread_bytes))
     return BoundReached{
         "unread_bytes that are left, so the shot can't be finished in calls so large", {}, true};
   return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
@@ -270,9 +271,10 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
     reached.is_hopeless = stream.holding.needs_more_rounds &&
                           (outgrew_node || lasting_bytes(stream) / 2 >=
                                                std::min(user.bounds.unread_bytes, limits_.node.unread_bytes));
-    // Several users' unfinished windows may fill the node together.
+    // Several users' unfinished windows may fill the node together. One within her share of it can wait.
     reached.is_hopeless |= stream.holding.needs_more_rounds && stream.run->first == 0 &&
                            stream.holding.unread_bytes > stream.holding.reserved_bytes &&
+                           lasting_bytes(stream) * users_.size() >= limits_.node.unread_bytes &&
                            lasting_bytes_of_all(users_) / 2 >= limits_.node.unread_bytes;
     return reached;
   }
