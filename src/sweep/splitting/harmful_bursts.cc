@@ -26,7 +26,11 @@ struct Burst {
 class ChainSearch {
  public:
   ChainSearch(const ShotGraph& graph, uint32_t observable)
-      : map_(graph, observable), links_(map_.links_at(1)), boundary_(graph.boundary()), around_(boundary_ + 1), costs_(2 * around_.size(), INFINITY) {
+      : map_(graph, observable),
+        links_(map_.links_at(1)),
+        boundary_(graph.boundary()),
+        around_(boundary_ + 1),
+        costs_(2 * around_.size(), INFINITY) {
     for (size_t i = 0; i < links_.size(); ++i) {
       for (const uint32_t end : links_[i].ends) around_[end].push_back(i);
     }
@@ -90,11 +94,12 @@ class ChainSearch {
   std::vector<std::vector<size_t>> around_;  ///< By detector.
   std::vector<double> costs_;                ///< By place, from the boundary.
   std::vector<double> usual_costs_;          ///< The same with no free edges.
-  std::vector<size_t> lowered_;  ///< The places where those differ.
+  std::vector<size_t> lowered_;              ///< The places where those differ.
 };
 
 /// By size. Those of two edges save at most one fault, which the runs' size allows for.
-std::map<FaultSize, std::vector<Burst>> large_bursts(const FaultSpace& space, Judge& judge, FaultSizes& sizes) {
+std::map<FaultSize, std::vector<Burst>> large_bursts(const FaultSpace& space, Judge& judge,
+                                                     FaultSizes& sizes) {
   std::map<FaultSize, std::vector<Burst>> bursts;
   const std::vector<size_t> usual = judge.correction({});
   std::vector<bool> is_seen(sizes.size());
@@ -106,7 +111,8 @@ std::map<FaultSize, std::vector<Burst>> large_bursts(const FaultSpace& space, Ju
       FaultSize& size = sizes[table][i];
       if (size <= size_of_burst(2)) continue;
       Burst& burst = bursts[size].emplace_back(Burst{&size, space.tables[table].rates[i]});
-      std::ranges::set_symmetric_difference(judge.correction({{round, i}}), usual, std::back_inserter(burst.edges));
+      std::ranges::set_symmetric_difference(judge.correction({{round, i}}), usual,
+                                            std::back_inserter(burst.edges));
     }
   }
   return bursts;
