@@ -13,4 +13,4 @@ those that never came, and those that 0.2.0 removed. So once the file had only h
 
 **Cost:** A drill that shows both signs, and starts while the live nodes are silent, joins them. Most of its nodes are then at their own addresses, which is the known open case.
 
-**Limit:** If the forgotten machine has the highest id, the node still needs the present file. Its refusal says so.
+**Limit:** If the forgotten machine has the highest id, the node still needs the present file. Its refusal says so, and `a_last_machine_that_never_came_turns_no_client_away.py` in `tests/bugs/open` shows it.
