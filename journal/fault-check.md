@@ -1198,3 +1198,8 @@ Of 53 errors planted in one record, it found 50. It missed three lost cursors, w
 | s1, s2 | 11 restores of all nodes, under live clients and a job | Held |
 
 It also found [a removed mark](bug-a_rewritten_journal_resumes_after_a_power_loss.md). It ran no wrong clocks, upgrades, racks or splitting, and counted no relays, hedges or batons.
+
+## The night as a job, at 78786df1
+
+`night.toml` ran twice for 100 s at scale 0.1, on five nodes with TLS on one busy machine. In the second job two nodes were killed for 20 s, one of them losing its disk, and later all processes at once.
+Both jobs had the same counts at all 391 points: 299,191 shots and 14,658 errors. The kills lost no unsynced writes, and the full scale wasn't run.

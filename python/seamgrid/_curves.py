@@ -177,10 +177,18 @@ def _mixed_lengths(points: Sequence[Point]) -> str:
     if all(steps := [point.history.steps for point in files]):
         known["steps in time"] = steps
     known = known or {"layers": [point.layers or 0 for point in files]}
-    if all(len(set(lengths)) <= 1 for lengths in known.values()):
+    comparable = dict(known)
+    if len(known) == 2:  # Only files with readout noise leave a perfect last round out of their repeats.
+        comparable["rounds of measurements"] = [
+            step if count + 1 == step else count for count, step in zip(repeats, steps, strict=True)
+        ]
+    if all(len(set(lengths)) <= 1 for lengths in comparable.values()):
         return ""
     by_unit = {unit: sorted(set(zip(distances, lengths, strict=True))) for unit, lengths in known.items()}
-    has_one_each = all(len(lengths) == len(set(distances)) for lengths in by_unit.values())
+    has_one_each = all(
+        len(set(zip(distances, lengths, strict=True))) == len(set(distances))
+        for lengths in comparable.values()
+    )
     # Without its circuit, nothing shows whether a shot's ends add or take up to two.
     if has_one_each and any(
         _follow_the_distance([(d, length - ends) for d, length in lengths])
