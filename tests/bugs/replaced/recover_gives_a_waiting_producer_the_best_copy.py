@@ -1,4 +1,5 @@
 """A producer that waits through `recover` must find the stream's best copy, also if two of its three replicas had never heard of it."""
+
 import threading
 
 from operator_lab import *
@@ -51,4 +52,6 @@ for name in names:
     if missing := [tag for tag, shot in acknowledged[name] if (tag, shot) not in found]:
         lost[name] = f"{missing.count(1)} old and {missing.count(2)} new"
 short = sum(end != 100 for end in ends.values())
-assert not short and not lost, f"node 2 had 100 shots of each stream, but {short} producers found none; acknowledged shots lost: {lost}; recover: {code} {output}"
+assert not short and not lost, (
+    f"node 2 had 100 shots of each stream, but {short} producers found none; acknowledged shots lost: {lost}; recover: {code} {output}"
+)
