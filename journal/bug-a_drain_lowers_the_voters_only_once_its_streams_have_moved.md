@@ -12,5 +12,4 @@
 
 **Cost:** Meanwhile, each look of a supervisor passes over the streams.
 
-**Still open:** In seed 7988 a machine is drained and put back to work, and another drained, within 3 s. The first drain has lowered the number, so a voter leaves just as three of seven fail.
-Holding back that removal too got the seed past its stuck move, but wasn't tested enough to keep. `tests/bugs/open/a_second_drain_at_once_costs_no_vote.py` shows it.
+**Later:** That rule missed [a drain just after another was undone](bug-a_second_drain_at_once_costs_no_vote.md), and a count has replaced it.

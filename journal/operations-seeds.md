@@ -9,10 +9,8 @@ Seeds 0 to 9,999 of `Operations.KeepEveryPromise`, once at each commit. Every fa
 
 The second run had 5,386 drains, 6,280 replacements (1,852 that a node missed), 2,881 stuck moves, 5,050 clusters of unequal racks and 12,311 power losses on all.
 
-| Seed | What happens | Cause |
+| Seed | What happened | Cause and fix |
 |---|---|---|
-| 7988 | A move stays stuck. | In that entry, and pinned. |
-| 628, 7508 | All nodes are healthy, but the number of voters isn't the one that the simulator requires. | Each drains a machine after another was put back to work. We infer that the number stayed at five, while the check now counts the drained machine that still holds streams. |
-| 8117 | Seven of twelve nodes, with four of five voters, don't resume after a power loss. They wait "to compare disks with a majority". | Not found. A spare had just taken a voter's place. |
-
-The last three passed at ded6176b. They are open, and `tests/bugs/open/the_clusters_simulator_passes_every_seed.py` runs them.
+| 7988 | A move stayed stuck. | [A voter left too early](bug-a_second_drain_at_once_costs_no_vote.md). |
+| 628, 7508 | All nodes were healthy, but five voted where the simulator requires seven. | The same. |
+| 8117 | Seven of twelve nodes, with four of five voters, didn't resume after a power loss. | [One voter's cell held up the other's](bug-the_clusters_simulator_passes_every_seed.md). |

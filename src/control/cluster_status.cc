@@ -235,7 +235,12 @@ std::string ClusterStatus::why_needed(NodeId id, bool is_leaving) const {
     return fmt::format("{} other {}, nodes {}, can't reach each other", whose, what,
                        fmt::join(healthy, ", "));
   };
-  const size_t voters = catalog.voters_among(nodes.size() - (is_leaving ? 1 : 0));
+  size_t voters = catalog.voters_among(nodes.size() - (is_leaving ? 1 : 0));
+  // After a drain etcd sheds its members one by one, and until then its majority is the larger.
+  for (const auto& [other, answer] : nodes) {
+    if (!is_leaving && answer.reply && answer.reply->etcd.serving)
+      voters = std::max<size_t>(voters, answer.reply->etcd_members);
+  }
   if (std::string why = shortfall(voters_left, voters, "the catalog's", "voters"); !why.empty()) return why;
   std::set<std::vector<NodeId>> groups;
   for (const auto& [stream_id, stream] : catalog.streams) {

@@ -181,5 +181,15 @@ TEST(ClusterStatus, NeedsTheLastNodeOfAMajorityThoughItHoldsNothing) {
   EXPECT_THAT(status.why_needed(6), testing::HasSubstr("3 of the cluster's 7 nodes"));
 }
 
+TEST(ClusterStatus, CountsTheVotersThatEtcdHasYetToShed) {
+  ClusterStatus status = in_racks("abcdefg", {0, 1, 2, 3, 4, 5});
+  for (auto& [id, node] : status.nodes) node.reply->etcd_members = 6;
+  status.nodes[5].reply.reset();
+  EXPECT_EQ(status.why_needed(3), "");
+  status.nodes[4].reply.reset();
+  EXPECT_THAT(status.why_needed(3), testing::HasSubstr("only 3 of the catalog's 6 voters"));
+  EXPECT_EQ(status.why_needed(6), "");
+}
+
 }  // namespace
 }  // namespace seamgrid

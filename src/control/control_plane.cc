@@ -216,8 +216,9 @@ class ControlPlane::State {
               follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); }, [](auto&&...) {});
             },
         .set_most_voters =
-            [this](size_t count) {
-              follower_.submit([count](CatalogEdit& edit) { edit.set_most_voters(count); }, [](auto&&...) {});
+            [this](const auto& count) {
+              follower_.submit([count](CatalogEdit& edit) { edit.set_most_voters(count(edit.catalog())); },
+                               [](auto&&...) {});
             },
         .on_only_members =
             [this, self, certificate = machine_.certificate()](const Catalog& head) {

@@ -335,7 +335,7 @@ TEST(Operations, KeepADrainedMachinesVoteUntilItsStreamsHaveMoved) {
     EXPECT_EQ(OperatorsStory(seed).judge().violation, "") << seed;
 }
 
-TEST(Operations, DISABLED_KeepItThoughAnEarlierDrainHasJustBeenUndone) {
+TEST(Operations, KeepItThoughAnEarlierDrainHasJustBeenUndone) {
   EXPECT_EQ(OperatorsStory(7988).judge().violation, "");
 }
 

@@ -252,8 +252,11 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   if (own.running || !can_vote(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
     return wait_for_quorum(seen);
   }
-  const size_t compared = std::ranges::count_if(seen.answers | std::views::keys, [&](NodeId peer) {
-    return has_compared(seen, self_, peer) && has_compared(seen, peer, self_);
+  // A voter that has heard too few of its own neighbours stays stopped, and so counts as a spare would.
+  const size_t compared = std::ranges::count_if(seen.answers, [&](const auto& answer) {
+    const auto& [peer, report] = answer;
+    return has_compared(seen, self_, peer) &&
+           (has_compared(seen, peer, self_) || (seen.spoken_for.contains(peer) && !report.running));
   });
   if (compared < majority) {
     return {.kind = Kind::kWait,
@@ -322,7 +325,7 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
   const RaftMember surplus = std::ranges::max(*seen.membership, {}, [&](const RaftMember& member) {
     return std::pair(member.node && seen.draining.contains(*member.node), member.id);
   });
-  if (voters(seen) > seen.most_voters && all_serve(seen) && surplus != own)
+  if (voters(seen) > seen.most_voters && !seen.needs_more_voters && all_serve(seen) && surplus != own)
     return {Kind::kRemove, surplus.id};
   return {Kind::kNone};
 }

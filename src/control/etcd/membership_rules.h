@@ -37,6 +37,9 @@ struct Observation {
       false;  ///< One of `nodes` is silent, and as far as anyone knows has only been registered.
   size_t most_voters = kUsualVoters;
   std::set<NodeId> draining;  ///< Those of `nodes` that are yet to be admitted, or may be about to leave.
+  /// This node exchanges no stamps with these. Its neighbours speak for them.
+  std::set<NodeId> spoken_for;
+  bool needs_more_voters = false;  ///< The members call for more than `most_voters`, which is about to rise.
 };
 
 /// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.

@@ -104,6 +104,31 @@ TEST(MembershipRules, AnIntactMemberRestartsOnceAMajorityHasComparedItsDisk) {
   EXPECT_EQ(after(0s, 2, seen).kind, Kind::kRestart);
 }
 
+TEST(MembershipRules, AVoterThatLacksItsCellKeepsNoOtherCellFromResuming) {
+  Observation seen = cluster_of(7, {{0, restarted()}, {1, restarted()}, {2, restarted()}, {6, restarted()}});
+  for (auto& [id, node] : seen.answers) {
+    node.identity = 7;
+    if (id != 6) node.compared_with = {0, 1, 2, 4, 5, 6};
+  }
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kWait) << "a neighbour must have compared";
+  EXPECT_EQ(after(1h, 6, seen).kind, Kind::kWait);
+  seen.spoken_for = {4, 5, 6};
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kResume);
+  seen.answers[6].running = true;
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kWait) << "and so must one that would vote";
+}
+
+TEST(MembershipRules, NoVoterIsSurplusWhileTheirNumberIsAboutToRise) {
+  Observation seen = cluster_of(7, {}, std::vector<RaftMember>());
+  for (const NodeId id : seen.nodes) {
+    seen.answers[id] = kServing;
+    seen.membership->push_back(voter(id));
+  }
+  EXPECT_EQ(after(0s, 0, seen), (MembershipAction{Kind::kRemove, 106}));
+  seen.needs_more_voters = true;
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+}
+
 TEST(MembershipRules, AnEtcdThatCouldNotReturnKeepsItsMemberAndSaysWhy) {
   Observation seen =
       cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});

@@ -243,6 +243,10 @@ MembershipAction EtcdSupervisor::decide() {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
   }
   seen.answers[self_.id] = own_report();
+  for (const NodeId id : seen.answers.at(self_.id).compared_with) {
+    if (std::ranges::count(disk_.compared_with, id) == 0) seen.spoken_for.insert(id);
+  }
+  seen.needs_more_voters = quorum_ && agreed_most_voters(quorum_->head.version) > most_voters_;
   seen.awaits_newcomer = std::ranges::any_of(nodes_ | std::views::values, [&](const Member& node) {
     return node.is_new && node.draining && !seen.answers.contains(node.id);
   });

@@ -26,8 +26,8 @@ class EtcdSupervisor {
     std::function<void()> on_foreign;
     /// These nodes run this program, and the cluster's version is lower.
     std::function<void(const std::set<NodeId>&)> on_upgraded;
-    /// Every member's cluster file calls for this `Catalog::most_voters`, and the catalog has another.
-    std::function<void(size_t)> set_most_voters;
+    /// The members and their cluster files call for another `Catalog::most_voters`. The argument gives it.
+    std::function<void(std::function<size_t(const IndexedCatalog&)>)> set_most_voters;
     /// At each step that finds this node in its place, and no former machine in etcd, whose vote may be
     /// needed.
     std::function<void(const Catalog& head)> on_only_members = [](const Catalog&) {};

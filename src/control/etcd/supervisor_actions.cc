@@ -15,12 +15,14 @@ namespace {
 using Kind = MembershipAction::Kind;
 using Policy = MembershipPolicy;
 
-/// Until they have moved, they outlast more failures than fewer voters would.
-bool has_streams_to_drain(const std::map<NodeId, Member>& nodes, const IndexedCatalog& catalog) {
-  const auto is_draining = [&](NodeId id) { return nodes.contains(id) && nodes.at(id).draining; };
-  return std::ranges::any_of(catalog->streams | std::views::values, [&](const StreamRecord& stream) {
-    return std::ranges::any_of(stream.replicas, is_draining);
+/// A drained machine counts until its streams have left it, since they outlast more failures than fewer
+/// voters would.
+size_t voters_if_all_vote(const std::map<NodeId, Member>& nodes, const IndexedCatalog& catalog) {
+  const size_t count = std::ranges::count_if(nodes | std::views::values, [&](const Member& node) {
+    const auto is_held = [&](const StreamRecord& stream) { return stream.is_on(node.id); };
+    return !node.draining || std::ranges::any_of(catalog->streams | std::views::values, is_held);
   });
+  return count <= 2 * majority_of(kUsualVoters) ? kUsualVoters : std::min(count, kMaxVoters);
 }
 
 }  // namespace
@@ -40,8 +42,10 @@ void EtcdSupervisor::raise_version() {
 // and that counts only once all agree.
 size_t EtcdSupervisor::agreed_most_voters(ClusterVersion version) {
   auto at_work = nodes_ | std::views::values | std::views::filter(std::not_fn(&Member::draining));
-  const size_t count = std::ranges::distance(at_work);
-  if (version < ClusterVersion::k5 || count <= 2 * majority_of(kUsualVoters)) return kUsualVoters;
+  if (version < ClusterVersion::k5 || (cluster_.replicas != 0 && most_voters_ <= kUsualVoters))
+    return kUsualVoters;
+  const size_t count = copy_.read(std::bind_front(voters_if_all_vote, std::cref(nodes_)));
+  if (count == kUsualVoters) return kUsualVoters;
   bool all_vote = most_voters_ > kUsualVoters;
   if (all_vote != (cluster_.replicas == 0)) {
     if (!answers_ && server_.running()) survey();
@@ -51,7 +55,7 @@ size_t EtcdSupervisor::agreed_most_voters(ClusterVersion version) {
     };
     if (answers_ && std::ranges::all_of(at_work, wants_change)) all_vote = !all_vote;
   }
-  return all_vote ? std::min(count, kMaxVoters) : kUsualVoters;
+  return all_vote ? count : kUsualVoters;
 }
 
 // etcd checks a certificate only when a connection opens. Voters go in order of id.
@@ -92,10 +96,12 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {
         raise_version();
-        if (const size_t most = agreed_most_voters(quorum_->head.version);
-            most > most_voters_ ||
-            (most < most_voters_ && !copy_.read(std::bind_front(has_streams_to_drain, nodes_))))
-          host_.set_most_voters(most);
+        if (const size_t most = agreed_most_voters(quorum_->head.version); most != most_voters_) {
+          // The copy may have been behind. The catalog of a plan never is.
+          host_.set_most_voters([most](const IndexedCatalog& catalog) {
+            return std::min(most, voters_if_all_vote(catalog->members, catalog));
+          });
+        }
         if (server_.may_have_refused_callers()) restart_in_turn();
       } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
                  majority_of(wanted_voters())) {

@@ -96,8 +96,9 @@ EtcdSupervisor::Host Process::supervisors_host() {
                 submit(std::bind_front(plan_upgrade, nodes), [](auto&&...) {});
               },
           .set_most_voters =
-              [this](size_t count) {
-                submit([count](CatalogEdit& edit) { edit.set_most_voters(count); }, [](auto&&...) {});
+              [this](const auto& count) {
+                submit([count](CatalogEdit& edit) { edit.set_most_voters(count(edit.catalog())); },
+                       [](auto&&...) {});
               }};
 }
 

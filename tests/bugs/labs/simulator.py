@@ -10,7 +10,7 @@ def run_disabled(test: str, module: str = "sim") -> None:
     command = [
         str(BUILT / module / f"{module}_test"),
         "--gtest_also_run_disabled_tests",
-        f"--gtest_filter={test}",
+        f"--gtest_filter={test}:{test.replace('DISABLED_', '')}",  # A fix enables it.
     ]
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     if "[ RUN " not in output:
