@@ -6,6 +6,7 @@ coverage    How many of 100 independent 95% intervals cover the exact rate of a 
 rare        The same for repetition codes with random rare links, bursts and shortcuts.
 burst       The same for a circuit with one rare burst, against Stim's shots with the burst certain.
 patches     One estimate each of random codes side by side, against their exact rates.
+hidden      The same for one harmful burst among very many others of its size and chance.
 cost        The CPU time of one point.
 """
 
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +30,7 @@ import seamgrid
 from seamgrid.circuits import modular_memory
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
+import hidden_bursts
 import random_patches
 
 PROGRAM = Path(sys.executable).with_name("seamgrid")
@@ -200,15 +203,17 @@ def burst(arguments: argparse.Namespace) -> None:
     print_coverage(f"{own:.1e} without it, {errors} errors with it", points, own + chance * errors / shots)
 
 
-def patches(arguments: argparse.Namespace) -> None:
+def check_each(
+    arguments: argparse.Namespace, key: str, case_of: Callable[[int], tuple[str, str, float]]
+) -> None:
+    """A seed's case is the text of the file for a workload's `key`, a rule and the true rate."""
     verdicts, ratios = Counter[str](), []
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.models):
-        codes, rule = random_patches.random_patches(seed)
-        truth = random_patches.exact_rate(codes, rule)
-        with tempfile.NamedTemporaryFile(suffix=".stim") as file:
-            Path(file.name).write_text(random_patches.circuit_of(codes))
+        text, rule, truth = case_of(seed)
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_text(text)
             try:
-                (point,) = split({"circuit": file.name, "rule": rule}, arguments.error)
+                (point,) = split({key: file.name, "rule": rule}, arguments.error)
             except subprocess.CalledProcessError as refusal:
                 verdicts["refused"] += 1
                 print(seed, rule, "refused", refusal.stdout, flush=True)
@@ -221,13 +226,29 @@ def patches(arguments: argparse.Namespace) -> None:
     print(dict(verdicts), "of the truth:", np.percentile(ratios, [0, 50, 100]).round(2))
 
 
+def patches(arguments: argparse.Namespace) -> None:
+    def case_of(seed: int) -> tuple[str, str, float]:
+        codes, rule = random_patches.random_patches(seed)
+        return random_patches.circuit_of(codes), rule, random_patches.exact_rate(codes, rule)
+
+    check_each(arguments, "circuit", case_of)
+
+
+def hidden(arguments: argparse.Namespace) -> None:
+    def case_of(seed: int) -> tuple[str, str, float]:
+        case = hidden_bursts.random_case(seed)
+        return case.model(), "plain", case.exact_rate()
+
+    check_each(arguments, "dem", case_of)
+
+
 def cost(arguments: argparse.Namespace) -> None:
     (point,) = split(circuit_of(arguments), arguments.error)
     print({key: point[key] for key in ("d", "p_seam", "per_round", "splitting")})
 
 
 def main() -> None:
-    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, patches, cost)}
+    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, patches, hidden, cost)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--error", type=float, default=0.1, help="max_relative_error")

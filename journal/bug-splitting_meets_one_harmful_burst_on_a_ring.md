@@ -6,7 +6,7 @@
 
 **Cause.** [Faults of one size and chance](rare-faults.md) were taken to be about equally harmful. No run drew the one that mattered, so all agreed.
 
-**Fix.** Each burst of three edges or more gets the cost of the cheapest chain through it, with its own edges free. Those that are cheaper by 2 than 99% of their size get a size of their own, and so a rare class. That is done up to three times. Classes can't bias a run.
+**Fix.** Each burst of three edges or more gets the cost of the cheapest chain through it, with its own edges free. [That became its margin](bug-splitting_meets_a_harmful_burst_beside_a_shorter_code.md). Those that are cheaper by 2 than 99% of their size get a size of their own, and so a rare class. That is done up to three times. Classes can't bias a run.
 
 | Other option | Why not |
 |---|---|

@@ -12,6 +12,7 @@ import pytest
 import stim
 
 import few_faults
+import hidden_bursts
 from harness import ROOT, seamgrid
 from random_patches import chain, circuit_of, exact_rate, random_patches
 from seamgrid import Decoder
@@ -143,6 +144,17 @@ def test_one_harmful_burst_counts_among_very_many_harmless_ones(
         np.where(wrong ^ np.isin(range(11), burst), p, 1 - p).prod(axis=1).sum() for burst in ((), places)
     )
     assert_near(estimate(tmp_path, {"dem": model}, rule="plain"), without + 1e-8 * with_it)
+
+
+@pytest.mark.parametrize("kind", ["apart", "alike", "ring", "joined"])
+def test_a_harmful_burst_counts_though_harmless_ones_touch_a_shorter_code(kind: str, tmp_path: Path) -> None:
+    names = hidden_bursts.detector_names()
+    long = (hidden_bursts.ring if kind == "ring" else hidden_bursts.path)(names, 13)
+    short = hidden_bursts.path(names, 7, observable=int(kind == "apart"))
+    joints = hidden_bursts.rungs(long, short)[:1] if kind == "joined" else []
+    grazed = [[link, short[i % 7]] for i, link in enumerate(long)]
+    case = hidden_bursts.Case(long + short + joints, 1e-4, long[4:10], grazed)
+    assert_near(estimate(tmp_path, {"dem": case.model()}, rule="plain"), case.exact_rate())
 
 
 QUIET_NEIGHBOURS = {"rare links": [3e-3] * 12 + [1e-5, 1e-7, 1e-9, 1e-11] * 2 + [1e-13], "long": [1e-4] * 201}

@@ -10,8 +10,8 @@
 namespace seamgrid::splitting {
 namespace {
 
-/// Bursts are about as harmful if what they leave of a chain differs by less than this in cost.
-constexpr double kLikeCosts = 2;
+/// Bursts are about as harmful if their margins differ by less than this.
+constexpr double kLikeMargins = 2;
 /// No size of `fault_sizes` reaches this.
 constexpr int kSizesPerRank = 64;
 
@@ -19,7 +19,9 @@ struct Burst {
   FaultSize* size;
   double rate;
   std::vector<size_t> edges;  ///< Sorted.
-  double cost = INFINITY;     ///< Of the cheapest chain that it touches, without those edges.
+  /// The least, over the chains that it touches, of the cost of their other links less that of its own. That
+  /// is about minus the logarithm of the chance that other faults complete it to a failure.
+  double margin = INFINITY;
 };
 
 /// Finds chains of one observable. A place is twice a detector, plus 1 if the way to it flips the observable.
@@ -30,71 +32,102 @@ class ChainSearch {
         links_(map_.links_at(1)),
         boundary_(graph.boundary()),
         around_(boundary_ + 1),
-        costs_(2 * around_.size(), INFINITY) {
+        usual_costs_(2 * around_.size(), INFINITY),
+        records_(usual_costs_.size() + 4 * links_.size()) {
     for (size_t i = 0; i < links_.size(); ++i) {
       for (const uint32_t end : links_[i].ends) around_[end].push_back(i);
     }
-    costs_[2 * boundary_] = 0;
-    spread({2 * boundary_}, {});
-    usual_costs_ = costs_;
-    lowered_.clear();
+    walk({start(0, 2 * boundary_)}, {}, INFINITY, [](size_t) { return INFINITY; });
+    for (const size_t place : visited_) usual_costs_[place] = records_[place].cost;
+    usual_costs_[2 * boundary_] = 0;
   }
 
-  double cost_without(const std::vector<size_t>& edges, const Judge& judge) {
-    double least = INFINITY;
-    std::vector<size_t> ends;
-    for (const size_t edge : edges) {
-      const size_t first = links_[edge].ends[0];
-      if (std::isinf(map_.least_lengths()[first])) continue;
-      judge.check_in();
-      if (std::isfinite(costs_[2 * first] + costs_[2 * first + 1])) {
-        for (const size_t end : links_[edge].ends) ends.insert(ends.end(), {2 * end, 2 * end + 1});
-        continue;
-      }
-      costs_[lowered_.emplace_back(2 * first)] = 0;  // Without a boundary, a chain is a loop.
-      spread({2 * first}, edges);
-      least = std::min(least, costs_[2 * first + 1]);
-      restore();
+  /// That of a real chain, though in a tangled burst it may miss the best.
+  double margin_of(const Burst& burst, const Judge& judge) {
+    std::map<size_t, double> own;
+    for (const size_t edge : burst.edges) {
+      if (burst.rate > 0 && std::isfinite(map_.least_lengths()[links_[edge].ends[0]]))
+        own[edge] = std::min(links_[edge].cost, link_cost(burst.rate));
     }
-    std::erase_if(ends, [&](size_t end) { return end / 2 == boundary_; });
-    spread(ends, edges);
-    for (const size_t end : ends) least = std::min(least, costs_[end] + costs_[end ^ 1]);
-    restore();
-    return least;
+    double least = INFINITY;
+    std::vector<Walk> starts;
+    for (const auto& [edge, gain] : own) {
+      judge.check_in();
+      for (const size_t end : links_[edge].ends) {
+        for (const size_t place : {2 * end, 2 * end + 1}) starts.push_back(start(usual_costs_[place], place));
+      }
+      const size_t first = 2 * size_t{links_[edge].ends[0]};
+      if (std::isfinite(usual_costs_[first] + usual_costs_[first + 1])) continue;
+      // Without a boundary, a chain is a loop.
+      least = walk({start(0, first)}, own, least,
+                   [&](size_t place) { return place == first + 1 ? 0 : INFINITY; });
+    }
+    return std::max(walk(starts, own, least, [&](size_t place) { return usual_costs_[place ^ 1]; }), 0.0);
   }
 
  private:
-  void restore() {
-    for (const size_t place : lowered_) costs_[place] = usual_costs_[place];
-    lowered_.clear();
-  }
+  /// Own edges cost less than nothing, so a place can be reached ever more cheaply. This bounds the work.
+  static constexpr int kMostVisits = 32;
+  static constexpr double kRounding = 1e-9;
 
-  /// It visits only the places whose costs fall.
-  void spread(const std::vector<size_t>& starts, const std::vector<size_t>& free_edges) {
-    std::priority_queue<std::pair<double, size_t>> nearest;
-    for (const size_t start : starts) nearest.emplace(-costs_[start], start);
-    while (!nearest.empty()) {
-      const auto [minus_cost, here] = nearest.top();
+  struct Walk {
+    double cost;
+    size_t place;
+    size_t record;
+    std::vector<size_t> taken;  ///< Of the burst's own edges.
+    bool operator<(const Walk& other) const { return cost > other.cost; }
+  };
+  struct Record {
+    double cost = INFINITY;
+    int visits = 0;
+  };
+
+  static Walk start(double cost, size_t place) { return {cost, place, place}; }
+
+  /// Returns `least`, or the cost of a cheaper walk with its `rest`. It gains from each `own` edge once, and
+  /// takes others only to places whose costs fall below the usual.
+  double walk(const std::vector<Walk>& starts, const std::map<size_t, double>& own, double least,
+              const std::function<double(size_t place)>& rest) {
+    for (const size_t record : visited_) records_[record] = {};
+    visited_.clear();
+    double most_gain = 0;
+    for (const auto& [edge, gain] : own) most_gain += gain;
+    std::priority_queue<Walk> nearest(starts.begin(), starts.end());
+    while (!nearest.empty() && nearest.top().cost < least + most_gain) {
+      const Walk here = nearest.top();
       nearest.pop();
-      if (-minus_cost > costs_[here]) continue;
-      for (const size_t edge : around_[here / 2]) {
+      Record& record = records_[visited_.emplace_back(here.record)];
+      if (here.cost > record.cost || ++record.visits > kMostVisits) continue;
+      least = std::min(least, here.cost + rest(here.place));
+      if (here.place == 2 * boundary_ + 1) continue;
+      for (const size_t edge : around_[here.place / 2]) {
         const Link& link = links_[edge];
-        const size_t there = 2 * size_t{other_end(link.ends, here / 2)} + (here % 2 ^ link.observables);
-        const double cost = costs_[here] + (std::ranges::binary_search(free_edges, edge) ? 0 : link.cost);
-        if (there / 2 == boundary_ || cost >= costs_[there]) continue;
-        costs_[lowered_.emplace_back(there)] = cost;
-        nearest.emplace(-cost, there);
+        const size_t end = other_end(link.ends, here.place / 2);
+        Walk next = start(here.cost + link.cost, 2 * end + (here.place % 2 ^ link.observables));
+        const bool gains = own.contains(edge) && std::ranges::count(here.taken, edge) == 0;
+        if (gains) {  // Such a walk can't turn back, so it must oust none that comes from the other side.
+          next.cost = here.cost - own.at(edge);
+          next.record = usual_costs_.size() + 4 * edge + 2 * size_t{end == link.ends[0]} + next.place % 2;
+        } else if (end == boundary_ || next.cost + kRounding >= usual_costs_[next.place]) {
+          continue;
+        }
+        if (next.place == 2 * boundary_ || next.cost + kRounding >= records_[next.record].cost) continue;
+        records_[visited_.emplace_back(next.record)].cost = next.cost;
+        next.taken = here.taken;
+        if (gains) next.taken.push_back(edge);
+        nearest.push(std::move(next));
       }
     }
+    return least;
   }
 
   ChainMap map_;
   std::vector<Link> links_;
   size_t boundary_;
   std::vector<std::vector<size_t>> around_;  ///< By detector.
-  std::vector<double> costs_;                ///< By place, from the boundary.
-  std::vector<double> usual_costs_;          ///< The same with no free edges.
-  std::vector<size_t> lowered_;              ///< The places where those differ.
+  std::vector<double> usual_costs_;          ///< By place, from the boundary, with no burst.
+  std::vector<Record> records_;              ///< By place, and then by way of crossing an edge for a gain.
+  std::vector<size_t> visited_;              ///< The records of the last walk.
 };
 
 /// By size. Those of two edges save at most one fault, which the runs' size allows for.
@@ -120,13 +153,14 @@ std::map<FaultSize, std::vector<Burst>> large_bursts(const FaultSpace& space, Ju
 
 /// Afterwards, those of a size that are about as harmful as its worst make a common share of it.
 void rank(std::span<Burst> bursts) {
-  std::ranges::stable_sort(bursts, {}, &Burst::cost);
+  std::ranges::stable_sort(bursts, {}, &Burst::margin);
   for (int added = kSizesPerRank; added <= UINT8_MAX && !bursts.empty(); added += kSizesPerRank) {
     double enough = 0;
     for (const Burst& burst : bursts) enough += Policy::kCommonShare * burst.rate;
     auto common = bursts.begin();
     for (; common->rate < enough; ++common) enough -= common->rate;
-    bursts = {bursts.begin(), std::ranges::lower_bound(bursts, common->cost - kLikeCosts, {}, &Burst::cost)};
+    bursts = {bursts.begin(),
+              std::ranges::lower_bound(bursts, common->margin - kLikeMargins, {}, &Burst::margin)};
     for (const Burst& burst : bursts) *burst.size = FaultSize(static_cast<int>(*burst.size) + kSizesPerRank);
   }
 }
@@ -140,7 +174,7 @@ void set_harmful_bursts_apart(const ShotGraph& graph, Judge& judge, FaultSizes& 
     ChainSearch search(graph, observable);
     for (auto& [size, bursts] : by_size) {
       for (Burst& burst : bursts) {
-        burst.cost = std::min(burst.cost, search.cost_without(burst.edges, judge));
+        burst.margin = std::min(burst.margin, search.margin_of(burst, judge));
       }
     }
   }
