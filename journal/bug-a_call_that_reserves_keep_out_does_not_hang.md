@@ -1,11 +1,15 @@
-# A large call is told to retry while reserves keep it out
+# A large call was told to retry while reserves kept it out
 
-**Found by** a model that wrote none of the code, testing the fixes to admission.
+**Found by:** a model that wrote none of the code, testing the fixes to admission.
 
-**How it shows.** 1,000 idle devices reserve 62 MiB of a `node_unread_mib` of 64. A worker's call of 15 MB gets `BacklogFull` each time, though nothing can be read. Only smaller calls, or closing streams, help.
+**How it showed:** 1,000 idle devices reserved 62 MiB of a `node_unread_mib` of 64. A worker's call of 15 MB got `BacklogFull` each time, though nothing could be read.
 
-**Cause.** Since [a large call waits for others' shots](bug-a_large_call_waits_for_another_shot_to_end.md), a stream within its reserve is never told that its call is hopeless.
+**Cause:** Since [a large call waits for others' shots](bug-a_large_call_waits_for_another_shot_to_end.md), a stream within its reserve is never told that its call is hopeless. But it also waited for reserves, which nothing frees. A user's own bound had the same mistake.
 
-**Open.** That fix stays, since a false fatal error was worse. One is left to try: call it hopeless if the reserves alone leave too little. The script is in `tests/bugs/open`.
+**Fix:** One invariant: a stream waits only for bytes that reading, or the end of another's shot, will free. So only rounds keep a call out, and this one is taken. Batches and calls had separate rules for whose unfinished shots count, which had each been wrong twice. Both now put what `Admission::lasting` gives into the test that refused them.
 
-The finder also saw that fix's script have its first call taken, so it may not reach the refusal that it is meant to test.
+**Not chosen:** Calling it hopeless if the reserves leave too little. One user's idle streams would then end another's worker with an error.
+
+**Tests:** The script, and `Admission.OnlyRoundsKeepACallOut`. The finder saw that `a_large_call_waits_for_another_shot_to_end` never met its refusal, so its other shot is longer, and it asserts that it did.
+
+**Cost:** Rounds and reserves together may pass the node's bound by the reserves, which stays within the twice that the disk allows for. Until that call is read, other streams keep to their reserves.

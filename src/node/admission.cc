@@ -19,13 +19,6 @@ bool overloaded(bool was, uint64_t total, uint64_t bound) {
   return was ? total >= bound / 8 : nearly_full(total, bound);
 }
 
-/// What no reading could free of all these users' accounts.
-uint64_t lasting_bytes_of_all(const auto& users) {
-  uint64_t sum = 0;
-  for (const auto& [name, user] : users) sum += user.held.unread_bytes - user.readable_bytes;
-  return sum;
-}
-
 /// A bound that several share.
 struct SharedBound {
   uint64_t bound;
@@ -187,22 +180,41 @@ void Admission::count(const Stream& stream, int64_t sign) {
   stream.run->second.unread_bytes += sign * stream.held().unread_bytes;
   stream.run->second.readable_bytes += sign * stream.readable_bytes();
   stream.user->second.readable_bytes += sign * stream.readable_bytes();
+  stream.user->second.unused_bytes += sign * stream.unused_bytes();
+  node_unused_bytes_ += sign * stream.unused_bytes();
 }
 
-uint64_t Admission::lasting_bytes(const Stream& stream) {
+Admission::Totals Admission::lasting(const Stream& stream, std::optional<uint64_t> call_bytes) const {
+  const auto lasting_of = [&](const Account& user) {
+    return user.held.unread_bytes - user.readable_bytes - (call_bytes ? user.unused_bytes : 0);
+  };
   const Account& user = stream.user->second;
-  // Streams outside jobs may never be read. A job's lead judges whether to wait for them.
-  const auto outside = stream.run->first != 0 ? user.runs.find(0) : user.runs.end();
-  return user.held.unread_bytes - user.readable_bytes +
-         (outside != user.runs.end() ? outside->second.readable_bytes : 0);
+  const uint64_t own = lasting_of(user);
+  if (stream.run->first != 0) {
+    // Streams outside jobs may never be read. A job's lead judges whether to wait for them.
+    const auto outside = user.runs.find(0);
+    const uint64_t with_those = own + (outside != user.runs.end() ? outside->second.readable_bytes : 0);
+    return {with_those, with_those};
+  }
+  if (!stream.outgrew_reserve() || (own + call_bytes.value_or(0)) * users_.size() < limits_.node.unread_bytes)
+    return {own, own};
+  uint64_t all = 0;
+  for (const auto& [name, each] : users_) all += lasting_of(each);
+  return {own, all};
 }
 
-bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user,
-                                  uint64_t of_node) const {
-  const Account& user = stream.user->second;
+bool Admission::fits_call(const Stream& stream, uint64_t bytes, Totals held, uint64_t node_bound) const {
   return stream.holding.unread_bytes + bytes <= limits_.stream.unread_bytes + kTrustedBytes &&
-         user.held.unread_bytes + of_user + bytes <= user.bounds.unread_bytes + kTrustedBytes &&
-         node_held_.unread_bytes + of_node + bytes <= node_bounds().unread_bytes;
+         held.of_user + bytes <= stream.user->second.bounds.unread_bytes + kTrustedBytes &&
+         held.of_node + bytes <= node_bound;
+}
+
+bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes, Totals granted) const {
+  const Account& user = stream.user->second;
+  return fits_call(stream, bytes,
+                   {user.held.unread_bytes - user.unused_bytes + granted.of_user,
+                    node_held_.unread_bytes - node_unused_bytes_ + granted.of_node},
+                   node_bounds().unread_bytes);
 }
 
 std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
@@ -214,21 +226,16 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
       std::max<uint64_t>(kMaxBatchBytes, std::min(bound + kTrustedBytes / 2, limits_.node.unread_bytes / 2));
   if (bytes > most) return BoundReached{fmt::format("unread_bytes of one call ({})", most), {}, true};
   if (std::optional<BoundReached> reached = judge(id, bytes)) return reached;
-  uint64_t of_user = 0;
-  uint64_t of_node = 0;
+  Totals awaited;
   for (const auto& [other, its_bytes] : granted) {
-    of_user += streams_.at(other).user == stream.user ? its_bytes : 0;
-    of_node += its_bytes;
+    awaited.of_user += streams_.at(other).user == stream.user ? its_bytes : 0;
+    awaited.of_node += its_bytes;
   }
-  if ((bytes <= kMaxBatchBytes && of_user == 0) || has_room_for_call(stream, bytes, of_user, of_node))
+  if ((bytes <= kMaxBatchBytes && awaited.of_user == 0) || has_room_for_call(stream, bytes, awaited))
     return std::nullopt;
-  // A stream within its reserve holds up no other, so it can wait for their shots to end.
-  if (bytes > kMaxBatchBytes && stream.holding.needs_more_rounds &&
-      stream.holding.unread_bytes > stream.holding.reserved_bytes &&
-      (stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes + kTrustedBytes ||
-       lasting_bytes(stream) + bytes > stream.user->second.bounds.unread_bytes + kTrustedBytes ||
-       std::min(lasting_bytes_of_all(users_) + bytes, (lasting_bytes(stream) + bytes) * users_.size()) >
-           limits_.node.unread_bytes))
+  // Other shots can still end, in smaller calls. A stream within its reserve holds up none of them.
+  if (bytes > kMaxBatchBytes && stream.outgrew_reserve() &&
+      !fits_call(stream, bytes, lasting(stream, bytes), limits_.node.unread_bytes))
     return BoundReached{
         "unread_bytes that are left, so the shot can't be finished in calls so large", {}, true};
   return BoundReached{fmt::format("unread_bytes, with a call of {}", bytes), kWaitForReading};
@@ -236,7 +243,7 @@ std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
 
 std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool of_call) const {
   const Stream& stream = streams_.at(id);
-  const bool is_granted = of_call && has_room_for_call(stream, bytes);
+  const bool is_granted = of_call && has_room_for_call(stream, bytes, {});
   const auto unread = [](const std::string& whose) {
     return BoundReached{"unread_bytes of the " + whose, kWaitForReading};
   };
@@ -264,18 +271,13 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
   if (const auto whose = shared_bound(stream, &Bounds::unread_bytes);
       whose && (!is_granted || stream.holding.needs_more_rounds)) {
     BoundReached reached = unread(*whose);
+    if (!stream.holding.needs_more_rounds) return reached;
+    const Totals left = lasting(stream, std::nullopt);
     // Other users' streams may keep jobs that can never fit the node just short of twice its bound.
-    const bool outgrew_node =
-        stream.run->first != 0 &&
-        lasting_bytes(stream) - unread_bytes(stream.user->first, 0) >= limits_.node.unread_bytes;
-    reached.is_hopeless = stream.holding.needs_more_rounds &&
-                          (outgrew_node || lasting_bytes(stream) / 2 >=
-                                               std::min(user.bounds.unread_bytes, limits_.node.unread_bytes));
-    // Several users' unfinished windows may fill the node together. One within her share of it can wait.
-    reached.is_hopeless |= stream.holding.needs_more_rounds && stream.run->first == 0 &&
-                           stream.holding.unread_bytes > stream.holding.reserved_bytes &&
-                           lasting_bytes(stream) * users_.size() >= limits_.node.unread_bytes &&
-                           lasting_bytes_of_all(users_) / 2 >= limits_.node.unread_bytes;
+    const bool outgrew_node = stream.run->first != 0 &&
+                              left.of_user - unread_bytes(stream.user->first, 0) >= limits_.node.unread_bytes;
+    reached.is_hopeless = outgrew_node || left.of_user / 2 >= user.bounds.unread_bytes ||
+                          left.of_node / 2 >= limits_.node.unread_bytes;
     return reached;
   }
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;

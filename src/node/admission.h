@@ -47,6 +47,10 @@ struct NoRoom {
 ///
 /// Only a bound on unread bytes refuses everyone when it is full. Work can pass its bound in a moment, when a
 /// stalled consumer returns for rounds that are on disk already.
+///
+/// Invariant: a stream waits only for bytes that reading, or the end of another's shot, will free. So room
+/// that is merely reserved keeps no call out, and a refusal is hopeless if it would stand once all that its
+/// stream may wait for is gone. See `lasting`.
 class Admission {
  public:
   /// A stream without a clock needs only enough backlog to keep the units busy.
@@ -115,6 +119,7 @@ class Admission {
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
     uint64_t readable_bytes = 0;
+    uint64_t unused_bytes = 0;
     Runs runs;
     KeptModels models;  ///< By id.
   };
@@ -134,6 +139,16 @@ class Admission {
     uint64_t readable_bytes() const {
       return holding.needs_more_rounds ? 0 : held().unread_bytes - holding.reserved_bytes;
     }
+    /// The part that is only reserved.
+    uint64_t unused_bytes() const { return held().unread_bytes - holding.unread_bytes; }
+    bool outgrew_reserve() const {
+      return holding.needs_more_rounds && holding.unread_bytes > holding.reserved_bytes;
+    }
+  };
+  /// Unread bytes.
+  struct Totals {
+    uint64_t of_user = 0;
+    uint64_t of_node = 0;
   };
   using Measure = uint64_t Bounds::*;
   struct UserHolding {
@@ -146,10 +161,13 @@ class Admission {
   Bounds node_bounds() const {
     return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
   }
-  bool has_room_for_call(const Stream& stream, uint64_t bytes, uint64_t of_user = 0,
-                         uint64_t of_node = 0) const;
-  /// What the stream's user will hold after all the reading that the stream may wait for.
-  static uint64_t lasting_bytes(const Stream& stream);
+  /// Beside the rounds that are held, and those `granted`.
+  bool has_room_for_call(const Stream& stream, uint64_t bytes, Totals granted) const;
+  bool fits_call(const Stream& stream, uint64_t bytes, Totals held, uint64_t node_bound) const;
+  /// What the stream can't wait out: its user's unfinished windows. Other users' count too if it is among
+  /// those that hold them up, since it has outgrown its reserve and its user takes an equal share of the
+  /// node. A call counts as hers, and unused reserves count only against batches.
+  Totals lasting(const Stream& stream, std::optional<uint64_t> call_bytes) const;
   static void forgive(Stream& stream);
   void count(const Stream& stream, int64_t sign);
   /// Whose bound on this measure stops the stream, with its value.
@@ -158,6 +176,7 @@ class Admission {
   const Limits limits_;
   uint64_t disk_bound_ = UINT64_MAX;  ///< The unread bytes that the disk has room for.
   Bounds node_held_;
+  uint64_t node_unused_bytes_ = 0;
   bool node_overloaded_ = false;
   Users users_;  ///< Those with a stream here.
   IdMap<Stream> streams_;

@@ -83,6 +83,35 @@ TEST_F(AdmissionTest, UsersWhoseUnfinishedWindowsFillTheNodeHearThatNoReadingHel
   EXPECT_FALSE(node.judge(3, kMib).value_or(BoundReached{.is_hopeless = true}).is_hopeless);
 }
 
+TEST(Admission, OnlyRoundsKeepACallOut) {
+  constexpr uint64_t kMib = 1 << 20;
+  for (const auto& [users_bound, nodes_bound] :
+       {std::pair{500 * kMib, 128 * kMib}, {128 * kMib, 500 * kMib}}) {
+    Admission node{{.stream = {100, 500 * kMib}, .node = {1000, nodes_bound}}};
+    for (const StreamId id : {1, 2}) node.add({.id = id, .user = "ada"}, {400, users_bound});
+    node.hold(1, {.reserved_bytes = kMib, .needs_more_rounds = true});
+    node.hold(2, {.reserved_bytes = 126 * kMib, .needs_more_rounds = true});
+    EXPECT_FALSE(node.judge_call(1, 60 * kMib));
+    node.hold(1, {.unread_bytes = 56 * kMib, .reserved_bytes = kMib, .within_reserve = false});
+    EXPECT_FALSE(node.judge(1, 4 * kMib, /*of_call=*/true));
+
+    node.hold(1, {.reserved_bytes = kMib, .needs_more_rounds = true});
+    node.hold(2, {.unread_bytes = 126 * kMib, .reserved_bytes = kMib, .needs_more_rounds = true});
+    EXPECT_FALSE(node.judge_call(1, 60 * kMib).value_or(BoundReached{.is_hopeless = true}).is_hopeless);
+  }
+}
+
+TEST(Admission, ALargeCallIsHopelessOnlyForAUserWhoTakesHerShareOfTheNode) {
+  constexpr uint64_t kMib = 1 << 20;
+  Admission node{{.stream = {100, 500 * kMib}, .node = {1000, 64 * kMib}}};
+  node.add({.id = 1, .user = "ada"}, {400, 500 * kMib});
+  node.add({.id = 2, .user = "bob"}, {400, 500 * kMib});
+  node.hold(1, {.unread_bytes = 60 * kMib, .needs_more_rounds = true});
+  node.hold(2, {.unread_bytes = kMib, .needs_more_rounds = true});
+  EXPECT_TRUE(node.judge_call(1, 10 * kMib).value_or(BoundReached{}).is_hopeless);
+  EXPECT_FALSE(node.judge_call(2, 10 * kMib).value_or(BoundReached{.is_hopeless = true}).is_hopeless);
+}
+
 TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
   add(1, "ada", 0, 0);
   const auto bound_with = [&](Holding holding) {

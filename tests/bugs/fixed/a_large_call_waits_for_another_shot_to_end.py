@@ -25,7 +25,7 @@ circuit = stim.Circuit.generated(
     before_round_data_depolarization=0.01,
     before_measure_flip_probability=0.01,
 )
-LONG, CALL = int(os.environ.get("LONG", 250_000)), int(os.environ.get("CALL", 4000))
+LONG, CALL = int(os.environ.get("LONG", 450_000)), int(os.environ.get("CALL", 4000))
 
 
 def give(device, count):
@@ -63,6 +63,7 @@ def work():
 
 with multiprocessing.get_context("fork").Pool(1) as pool:
     first, second = pool.apply(work)
+assert first != "taken", "the other shot was too short to keep the call out"
 assert second == "taken", second
 assert not str(first).startswith("fatal"), (
     f"the same call was taken once the other shot had ended, but was first told {first}"
