@@ -1,11 +1,15 @@
-# On a disk that has shrunk, one user's unread rounds shut the others out: not fixed
+# On a disk that had shrunk, one user's unread rounds shut the others out
 
 **Found by:** a model that wrote none of the code, testing the fixes to jobs.
 
-**How it shows:** One user has 175 MB unread, and another program's file leaves 800 MiB free. A second user's rounds and openings are refused, while `status` says `serving`. Nothing that was acknowledged is lost.
+**How it showed:** One user had 175 MB unread, and another program's file left 800 MiB free. A second user's rounds and openings were refused, while `status` said `serving`. Nothing that was acknowledged was lost.
 
-**Cause:** The node's bound follows the free disk. Once it falls below what is held, it stops everyone, and only the first user can lower the total. `status` warns only at the reserve of 512 MiB.
+**Cause:** The node's bound follows the free disk. A hog is stopped at three quarters of it, so that others keep the last quarter. But the bound can fall below what is held, and then stopped everyone.
 
-**Not tried, for lack of time:** Letting users who hold little go on as far as the reserve, and naming the bound in `status`.
+**Fix:** Whatever others hold, a user keeps an equal part of a sixteenth of the free bytes beyond the reserve. That is the same last quarter, of the room that is really left. It ends only at the reserve, of which `status` warns. Openings, batches and calls all ask `Admission::node_bound_for`.
 
-**Test:** Its script, which is expected to fail.
+**Not chosen:** Letting such users go on to twice the bound, which only moves the point at which all stop.
+
+**Tests:** The script, and `AdmissionTest.ADiskThatShrinks*`.
+
+**Cost:** A journal keeps read rounds until it is twice what is unread. If the disk has no room for that, the others' read rounds fill it to the reserve. They then wait as before, and `status` says why.

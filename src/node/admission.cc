@@ -55,7 +55,8 @@ std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const Us
         "delete other streams, or raise the limit",
         reserve, whose, held, bound)};
   }
-  if (std::max(node_held_.unread_bytes + reserve, model_bytes) <= disk_bound_) return std::nullopt;
+  if (node_held_.unread_bytes + reserve <= node_bound_for(user.unread_bytes) && model_bytes <= disk_bound_)
+    return std::nullopt;
   return NoRoom{"the node's disk is too full for another stream. Delete streams, or free some of it", true};
 }
 
@@ -64,7 +65,7 @@ OpeningRoom Admission::room_for(const StreamRecord& stream, const UserLimits& li
   const auto left = [](uint64_t held, uint64_t bound) { return bound - std::min(bound, held); };
   const UserHolding user = holding_of_user(stream);
   return {.unread_bytes = std::min(left(user.unread_bytes + awaited, limits.bounds.unread_bytes),
-                                   left(node_held_.unread_bytes, node_bounds().unread_bytes)),
+                                   left(node_held_.unread_bytes, node_bound_for(user.unread_bytes))),
           .model_bytes = left(user.model_bytes, limits.model_bytes),
           .has_model = user.has_model};
 }
@@ -98,7 +99,16 @@ std::map<std::string, uint64_t> Admission::unread_outside_jobs() const {
   return bytes;
 }
 
-void Admission::set_disk_room(uint64_t bytes) { disk_bound_ = unread_share(bytes); }
+void Admission::set_disk_room(uint64_t bytes, uint64_t free) {
+  disk_bound_ = unread_share(bytes);
+  free_disk_share_ = unread_share(free);
+}
+
+uint64_t Admission::node_bound_for(uint64_t held) const {
+  const uint64_t part = free_disk_share_ / 4 / std::max<size_t>(users_.size(), 1);
+  const uint64_t with_part = held < part ? node_held_.unread_bytes - held + part : 0;
+  return std::min(limits_.node.unread_bytes, std::max(disk_bound_, with_part));
+}
 
 void Admission::set_model_bytes(StreamId id, uint64_t bytes) { streams_.at(id).model->second.bytes = bytes; }
 
@@ -214,7 +224,7 @@ bool Admission::has_room_for_call(const Stream& stream, uint64_t bytes, Totals g
   return fits_call(stream, bytes,
                    {user.held.unread_bytes - user.unused_bytes + granted.of_user,
                     node_held_.unread_bytes - node_unused_bytes_ + granted.of_node},
-                   node_bounds().unread_bytes);
+                   node_bound_for(user.held.unread_bytes));
 }
 
 std::optional<BoundReached> Admission::judge_call(StreamId id, uint64_t bytes,
@@ -266,7 +276,7 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
   const Account& user = stream.user->second;
   const bool has_leeway = stream.holding.unread_bytes + bytes <= stream.holding.reserved_bytes ||
                           (user.held.unread_bytes / 2 < user.bounds.unread_bytes &&
-                           node_held_.unread_bytes / 2 < node_bounds().unread_bytes);
+                           node_held_.unread_bytes / 2 < std::min(limits_.node.unread_bytes, disk_bound_));
   if (stream.holding.within_reserve && has_leeway) return std::nullopt;
   if (const auto whose = shared_bound(stream, &Bounds::unread_bytes);
       whose && (!is_granted || stream.holding.needs_more_rounds)) {
@@ -297,8 +307,8 @@ std::optional<std::string> Admission::shared_bound(const Stream& stream, Measure
   const SharedBound of_user{user.bounds.*measure / part, user.held.*measure, user.streams, of_work,
                             user.overloaded};
   if (of_user.stops(own)) return fmt::format("user ({})", of_user.bound);
-  const SharedBound of_node{node_bounds().*measure / part, node_held_.*measure, users_.size(), of_work,
-                            node_overloaded_};
+  const uint64_t bound = of_work ? limits_.node.undecoded_bytes : node_bound_for(of_user.total);
+  const SharedBound of_node{bound / part, node_held_.*measure, users_.size(), of_work, node_overloaded_};
   // A user's streams are judged as if they all held as much as this one, so that its light ones pass.
   if (of_node.stops(std::min(of_user.total, own * user.streams)))
     return fmt::format("node{} ({})", of_node.bound == disk_bound_ ? "'s disk" : "", of_node.bound);

@@ -60,8 +60,9 @@ class Admission {
 
   explicit Admission(const Limits& limits) : limits_(limits) {}
 
-  /// The journal may grow to this size. The node's bound on unread bytes is lowered to fit it.
-  void set_disk_room(uint64_t bytes);
+  /// The journal may grow to `bytes`, of which some are `free`. The node's bound on unread bytes is lowered
+  /// to fit it.
+  void set_disk_room(uint64_t bytes, uint64_t free = 0);
   bool is_disk_full() const { return node_held_.unread_bytes >= disk_bound_; }
 
   /// Why this new stream can't have `reserve` bytes set aside and its model kept, if it can't. Streams of its
@@ -158,9 +159,9 @@ class Admission {
   };
 
   UserHolding holding_of_user(const StreamRecord& stream) const;
-  Bounds node_bounds() const {
-    return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
-  }
+  /// The node's bound on unread bytes, for a user who holds so many. A disk may shrink below what others
+  /// hold, so each user keeps an equal part of the last quarter of what its free bytes allow.
+  uint64_t node_bound_for(uint64_t held) const;
   /// Beside the rounds that are held, and those `granted`.
   bool has_room_for_call(const Stream& stream, uint64_t bytes, Totals granted) const;
   bool fits_call(const Stream& stream, uint64_t bytes, Totals held, uint64_t node_bound) const;
@@ -175,6 +176,7 @@ class Admission {
 
   const Limits limits_;
   uint64_t disk_bound_ = UINT64_MAX;  ///< The unread bytes that the disk has room for.
+  uint64_t free_disk_share_ = 0;      ///< Those that its free bytes alone have room for.
   Bounds node_held_;
   uint64_t node_unused_bytes_ = 0;
   bool node_overloaded_ = false;

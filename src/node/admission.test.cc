@@ -315,6 +315,24 @@ TEST_F(AdmissionTest, ASmallDiskStopsAHogFirstAndSendsOpenersElsewhere) {
   EXPECT_EQ(bound(1), "");
 }
 
+TEST_F(AdmissionTest, ADiskThatShrinksBelowWhatAHogHoldsLeavesOthersAPartOfWhatIsFree) {
+  add(1, "hog", 0, 900);
+  add(2, "hog", 0, 900);
+  admission.set_disk_room(1800 + 1600, 1600);
+  EXPECT_EQ(refusal({.user = "ada"}, 100), "");
+  EXPECT_EQ(admission.room_for({.user = "ada"}, {kUser}).unread_bytes, 100);
+  EXPECT_THAT(refusal({.user = "ada"}, 101), HasSubstr("disk is too full"));
+  EXPECT_THAT(refusal({.user = "hog"}, 1), HasSubstr("disk is too full"));
+  add(3, "ada", 0, 49);
+  EXPECT_EQ(bound(3), "");
+  EXPECT_EQ(bound(1), "unread_bytes of the node's disk (850)");
+  add(3, "ada", 0, 50);
+  EXPECT_EQ(bound(3), "unread_bytes of the node's disk (850)");
+  add(3, "ada", 0, 1);
+  admission.set_disk_room(1800, 0);
+  EXPECT_EQ(bound(3), "unread_bytes of the node's disk (450)");
+}
+
 TEST_F(AdmissionTest, AStalledConsumerThatReturnsGetsNobodyElseRefused) {
   add(1, "stalled", 900, 900);
   add(2, "stalled", 900, 900);

@@ -117,7 +117,7 @@ class HeldStreams {
   /// read. A model that search after search has missed may exist nowhere, so that one isn't waited for.
   bool is_measuring(const std::string& user) const;
   /// See `Admission::set_disk_room`.
-  void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
+  void set_disk_room(uint64_t bytes, uint64_t free) { admission_.set_disk_room(bytes, free); }
   bool fill_the_disk() const { return admission_.is_disk_full(); }
 
   /// Call it every 100 ms or so.

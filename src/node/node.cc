@@ -105,7 +105,7 @@ class Node::State final : roundlog::Host {
 
   void on_free_disk(uint64_t free) {
     const uint64_t journal = log_.journal_bytes();
-    streams_.set_disk_room(journal + beyond_reserve(free));
+    streams_.set_disk_room(journal + beyond_reserve(free), beyond_reserve(free));
     is_at_reserve_ = beyond_reserve(free) == 0;
     journal_room_ = journal + free - std::min(free, DiskGauge::kLastBytes);
   }
