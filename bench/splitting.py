@@ -70,7 +70,8 @@ def sweep(entries: list[dict[str, Any]]) -> Any:
             "".join(f"{key} = {json.dumps(value)}\n" for key, value in entry.items()) for entry in entries
         )
         workload.write_text("".join(f"[[streams]]\n{table}" for table in tables))
-        subprocess.run([PROGRAM, "sweep", workload, "--out", out], check=True, capture_output=True)
+        words = [PROGRAM, "sweep", workload, "--out", out, "--plots=false"]
+        subprocess.run(words, check=True, capture_output=True)
         return json.loads((out / "report.json").read_text())
 
 

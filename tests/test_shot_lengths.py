@@ -91,3 +91,42 @@ def test_a_circuit_without_coordinates_keeps_its_own_length_or_is_refused(rounds
     sg.Device(large, rounds_per_shot=rounds).end_shot(large.compile_sampler().sample(1)[0])
     with pytest.raises(sg.Error, match=rf"has {rounds + 1} rounds.*only {rounds}"):
         sg.Device(small, rounds_per_shot=max(rounds, 7))  # The short one's model has no other length.
+
+
+def checked_chain(passes: int, ending: str, place: str) -> stim.Circuit:
+    """A repetition code whose data is never read, but for its observable."""
+    checks = " ".join(f"Z{i}*Z{i + 1}" for i in range(4))
+    detectors = "".join(f"DETECTOR{place.format(i)} rec[{i - 4}] rec[{i - 8}]\n" for i in range(4))
+    noise = "X_ERROR(0.01) 0 1 2 3 4\n"
+    noisy, perfect = (f"MPP{chance} {checks}\n{detectors}SHIFT_COORDS(0, 1)\n" for chance in ("(0.01)", ""))
+    last = {"nothing": "", "noise and checks": noise + perfect, "noisy checks": noisy, "checks": perfect}
+    loop = f"MPP {checks}\nREPEAT {passes} {{\n{noise}{noisy}}}\n"
+    return stim.Circuit(f"{loop}{last[ending]}M 0\nOBSERVABLE_INCLUDE(0) rec[-1]")
+
+
+@pytest.mark.parametrize("place", ["({}, 0)", ""], ids=["coordinates", "none"])
+@pytest.mark.parametrize("ending", ["nothing", "noise and checks", "noisy checks", "checks"])
+@pytest.mark.parametrize("kind", ["device", "producer"])
+def test_a_bare_length_is_refused_if_the_last_round_passes_for_the_readout(
+    cluster_file: Path, kind: str, ending: str, place: str
+) -> None:
+    short, long = (checked_chain(passes, ending, place) for passes in (20, 40))
+
+    def shots_at(rounds: int, circuit: stim.Circuit) -> tuple[int, ...]:
+        client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
+        if kind == "device":
+            with client.open_device(name, short, rounds_per_shot=rounds) as device:
+                for shot in circuit.compile_sampler(seed=1).sample(3):
+                    device.append_measurements(shot)
+                return tuple(device.position)
+        with client.open_producer(name, short, rounds_per_shot=rounds) as producer:
+            producer.append(circuit.compile_detector_sampler(seed=1).sample(3).ravel())
+            return producer.position.shot, producer.position.round
+
+    if ending == "checks":  # It adds no noise, so it is no round.
+        assert shots_at(40, long) == (3, 0)
+    else:
+        with pytest.raises(sg.Error, match="last for the readout"):
+            shots_at(40, long)
+    assert shots_at(sg.Model.from_stim_circuit(long).rounds, long) == (3, 0)
+    assert shots_at(int(sg.Model.from_stim_circuit(short).rounds), short) == (3, 0)
