@@ -10,5 +10,5 @@
 
 **Cost.** Refusing a model can take about a second more.
 
-**What remains.** The question is as hard as an exact cover, so the search has a limit, past which the model is still refused. That takes about 20 postselected detectors that are undecided at once (`tests/bugs/open/a_wide_sound_decoder_dem_is_taken.py`).
+**What remains.** The question is as hard as an exact cover, so the search has a limit, past which the model is still refused. [Independent errors no longer count towards it](bug-a_wide_sound_decoder_dem_is_taken.md).
 We kept the refusal: it names a remedy, and the bug before it gave wrong counts in silence.

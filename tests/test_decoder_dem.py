@@ -93,3 +93,28 @@ def test_cases_of_one_channel_never_happen_together(tmp_path: Path, seed: int) -
         for place, error in enumerate(cases)
     )
     assert takes(tmp_path, noise, 5, ["D3 D4"], [0, 1, 2]) == is_sound
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_any_number_of_independent_errors_may_lie_beside_them(tmp_path: Path, seed: int) -> None:
+    """Two errors each happen in 30 ways, as three steps through postselected detectors of their own."""
+    draw, is_sound = random.Random(seed), seed % 2 == 0
+    while True:
+        channels = [[draw.randrange(1, 16) | draw.randrange(4) << 4 for _ in range(n)] for n in (3, 2, 1, 1)]
+        needs_more = syndromes_of([[error] for cases in channels for error in cases]) & {16, 32}
+        if needs_more and syndromes_of(channels).isdisjoint({16, 32}) == is_sound:
+            break
+
+    def flips(error: int) -> str:
+        return " ".join(f"X{(125, 0, 1, 2, 3, 4)[i]}" for i in range(6) if error >> i & 1)
+
+    lines = [
+        f"{'ELSE_CORRELATED_ERROR' if place else 'E'}({(0.001, 0.1, 0.7)[seed % 3]}) {flips(error)}"
+        for cases in channels[:2]
+        for place, error in enumerate(cases)
+    ]
+    for near in range(5, 65):
+        lines += [f"E(0.01) X{near} {flips(channels[2 + near % 2][0])}", f"E(0.01) X{near} X{near + 60}"]
+        lines.append(f"X_ERROR(0.01) {near + 60}")
+    lines.append("M " + " ".join(map(str, range(5, 126))))
+    assert takes(tmp_path, "\n".join(lines), 126, ["D124 D125"], list(range(124))) == is_sound

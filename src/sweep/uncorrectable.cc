@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/disjoint_sets.h"
@@ -38,6 +39,14 @@ DisjointSets components_of(const Model& model, Round length) {
 /// Sorted: the postselected detectors that some errors flip, by their places in that list, and then the
 /// components without a boundary in which they leave an odd number of defects.
 using Parities = std::vector<uint32_t>;
+
+/// Steps that take about a second.
+constexpr int64_t kMostWork = 20'000'000;
+
+void add_to(Parities& sum, const Parities& other) {
+  sum.insert(sum.end(), other.begin(), other.end());
+  cancel_pairs(sum);
+}
 
 class ErrorParities {
  public:
@@ -96,30 +105,84 @@ class ErrorParities {
   std::vector<splitting::Mechanisms> by_table_;
 };
 
-/// Sorted, so that sums stay near one round. Each has the errors that exclude each other.
-std::vector<std::vector<Parities>> channels_of(ErrorParities& errors, Parities& usual) {
+/// A shot has the usual errors, and at most one case of each channel.
+struct Channels {
+  Parities usual;
+  std::vector<std::vector<Parities>> all;  ///< Sorted, so that sums stay near one round.
+};
+
+Channels channels_of(ErrorParities& errors) {
+  Channels noise;
   std::map<ErrorParities::Group, std::set<Parities>> groups;
   errors.all_of([&](const Parities& parities, ErrorParities::Group group) {
     if (group == ErrorParities::kUsual) {
-      usual = parities;
+      noise.usual = parities;
     } else if (!parities.empty()) {
       groups[group].insert(parities);
     }
     return true;
   });
-  std::vector<std::vector<Parities>> channels;
-  channels.reserve(groups.size());
-  for (const auto& [group, cases] : groups) channels.emplace_back(cases.begin(), cases.end());
-  std::ranges::sort(channels);
-  return channels;
+  for (const auto& [group, cases] : groups) noise.all.emplace_back(cases.begin(), cases.end());
+  std::ranges::sort(noise.all);
+  return noise;
+}
+
+/// Whether any two of the sorted cases sum to a third, so that it doesn't matter that they exclude each
+/// other.
+bool is_linear(const std::vector<Parities>& cases) {
+  for (auto a = cases.begin(); a != cases.end(); ++a) {
+    for (Parities sum : std::span(cases.begin(), a)) {
+      add_to(sum, *a);
+      if (!std::ranges::binary_search(cases, sum)) return false;
+    }
+  }
+  return true;
+}
+
+/// Those whose kept shots leave the same components odd, without the postselected detectors that linear
+/// channels can always clear. Nothing if that takes over about a second.
+std::optional<Channels> eliminate_linear_channels(Channels noise, size_t postselected) {
+  int64_t work_left = kMostWork;
+  std::vector<Parities> by_first(postselected);
+  const auto reduce = [&](Parities& sum) {
+    for (size_t at = 0; at < sum.size() && sum[at] < postselected && work_left >= 0;) {
+      const Parities& known = by_first[sum[at]];
+      if (known.empty()) {
+        ++at;
+      } else {
+        work_left -= 10 + std::ssize(sum) + std::ssize(known);
+        add_to(sum, known);
+      }
+    }
+  };
+  Channels rest{noise.usual};
+  for (std::vector<Parities>& cases : noise.all) {
+    if (!is_linear(cases)) {
+      rest.all.push_back(std::move(cases));
+      continue;
+    }
+    for (Parities& sum : cases) {
+      reduce(sum);
+      if (sum.empty()) continue;
+      if (sum[0] < postselected) {
+        by_first[sum[0]] = sum;
+      } else {
+        rest.all.push_back({sum});
+      }
+    }
+  }
+  reduce(rest.usual);
+  for (std::vector<Parities>& cases : rest.all) std::ranges::for_each(cases, reduce);
+  if (work_left < 0) return std::nullopt;
+  std::ranges::sort(rest.all);
+  return rest;
 }
 
 /// Whether every kept shot leaves even components, by trying each case of each channel. That is as hard as an
 /// exact cover, so it gives up, with false, after about a second.
-bool holds_case_by_case(ErrorParities& errors, size_t postselected) {
-  int64_t work_left = 20'000'000;
-  Parities usual;
-  const std::vector<std::vector<Parities>> channels = channels_of(errors, usual);
+bool holds_case_by_case(const Channels& noise, size_t postselected) {
+  int64_t work_left = kMostWork;
+  const auto& [usual, channels] = noise;
   std::vector<size_t> settled_after(postselected);  // So many channels.
   for (size_t i = 0; i < channels.size(); ++i) {
     for (const Parities& error : channels[i]) {
@@ -137,10 +200,9 @@ bool holds_case_by_case(ErrorParities& errors, size_t postselected) {
     std::set<Parities> further;
     for (const Parities& before : sums) {
       for (Parities sum : channels[done]) {
-        sum.insert(sum.end(), before.begin(), before.end());
-        work_left -= 10 + std::ssize(sum);
+        work_left -= 10 + std::ssize(sum) + std::ssize(before);
         if (work_left < 0) return false;
-        cancel_pairs(sum);
+        add_to(sum, before);
         further.insert(std::move(sum));
       }
     }
@@ -188,12 +250,17 @@ bool corrects_all_errors(const Device& device, std::span<const uint64_t> postsel
     while (!sum.empty() && !is_component(sum[0])) {
       Parities& known = by_first[sum[0]];
       if (known.empty()) known = sum;
-      sum.insert(sum.end(), known.begin(), known.end());
-      cancel_pairs(sum);
+      add_to(sum, known);
     }
     return sum.empty();
   });
-  return holds_for_any_set || holds_case_by_case(errors, postselected.size());
+  if (holds_for_any_set) return true;
+
+  // Elimination shortens the search for a wide circuit, but may lengthen it for a long one.
+  Channels noise = channels_of(errors);
+  if (holds_case_by_case(noise, postselected.size())) return true;
+  const std::optional<Channels> rest = eliminate_linear_channels(std::move(noise), postselected.size());
+  return rest && holds_case_by_case(*rest, postselected.size());
 }
 
 }  // namespace seamgrid
