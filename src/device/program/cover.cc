@@ -228,6 +228,7 @@ CompiledCover compile_cover(std::span<const Block> blocks, const ErrorModelOf& e
     Kinds kinds =
         find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent, cover.twins);
     if (std::exchange(backer_reach, kinds.traits.backer_reach) < kinds.traits.backer_reach) continue;
+    cover.is_split = kinds.is_split;
     Model model = model_of(cover, std::move(kinds));
     if (!std::exchange(has_twins, true) && cover.find_bad_join(model)) continue;
     return {std::move(cover), std::move(errors), std::move(model)};

@@ -52,6 +52,7 @@ struct Cover {
   Layers layers;
   /// By detector: the same one in its block's first use. Empty unless the parts need that to fit together.
   std::vector<uint32_t> twins;
+  std::vector<bool> is_split;  ///< By edge of its graph, under the program's own noise.
 };
 
 /// The errors of a cover.

@@ -30,6 +30,15 @@ bool waits_long_enough(const Effects& first, const Effects& now) {
   });
 }
 
+Model model_with(const CompiledProgram& program, const CoverErrors& errors,
+                 const std::vector<bool>& is_split) {
+  const Cover& cover = program.cover;
+  return model_of(cover, find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers,
+                                    Edition::kCurrent, cover.twins, is_split))
+      .with_windowing(program.model.windowing())
+      .steered(Steering::kWeightsAndSlot);
+}
+
 }  // namespace
 
 NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_ptr<ParsedBlock>> blocks,
@@ -42,7 +51,7 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
   }
   cover.blocks = blocks;
   CoverErrors errors = find_errors(cover, error_model_of);
-  const auto& [dem, graph] = errors;
+  const Graph& graph = errors.graph;
   size_t edges = 0;
   bool has_all = true;
   for (const Cover::Place& at : cover.places()) {
@@ -52,10 +61,9 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
     }
   }
   if (has_all && edges == graph.edges.size()) {
-    const Model model = model_of(cover, find_kinds(dem, ObservableSets(), graph, cover.layers,
-                                                   Edition::kCurrent, cover.twins))
-                            .with_windowing(program.model.windowing())
-                            .steered(Steering::kWeightsAndSlot);
+    Model model = model_with(program, errors, {});
+    // Which edges are split depends on the noise, and a run can't change that.
+    if (!has_same_edges(program.model, model)) model = model_with(program, errors, cover.is_split);
     if (has_same_edges(program.model, model)) {
       program.check_joins(model);
       const Effects effects = find_effects({cover, std::move(errors), model}, program.frames);

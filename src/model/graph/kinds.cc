@@ -16,11 +16,11 @@ namespace {
 class KindBuilder {
  public:
   KindBuilder(const FlatDem& dem, const ObservableSets& observables, const Graph& graph, const Layers& layers,
-              Edition edition, std::span<const uint32_t> twins)
+              Edition edition, std::span<const uint32_t> twins, const std::vector<bool>& is_split)
       : graph_(graph),
         layers_(layers),
         points_(dem, layers),
-        weighted_(weigh_graph(dem, observables, graph, layers, edition)),
+        weighted_(weigh_graph(dem, observables, graph, layers, edition, is_split)),
         parts_(find_parts(graph, weighted_, dem.loop, twins)),
         order_(find_rule_order(dem, graph, layers, weighted_, parts_, points_)),
         guidance_(weighted_, parts_) {}
@@ -29,6 +29,7 @@ class KindBuilder {
   ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
 
   bool may_change_later() const { return parts_.is_chained || points_.may_drift(); }
+  const std::vector<bool>& is_split() const { return weighted_.is_split; }
   bool differs_from_former() const { return weighted_.differs_from_former; }
 
   /// All that affects a correction or a gap.
@@ -146,8 +147,9 @@ auto decoding_arrays(const KindArrays& kind) {
 }  // namespace
 
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers, Edition edition, std::span<const uint32_t> twins) {
-  KindBuilder builder(dem, observables, graph, layers, edition, twins);
+                 const Layers& layers, Edition edition, std::span<const uint32_t> twins,
+                 const std::vector<bool>& is_split) {
+  KindBuilder builder(dem, observables, graph, layers, edition, twins, is_split);
   Kinds kinds;
   std::multimap<uint64_t, uint32_t> by_checksum;
   for (uint32_t round = 0; round < layers.rounds(); round++) {
@@ -167,6 +169,7 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
     kinds.of_round.push_back(same->second);
   }
   kinds.traits = builder.traits();
+  kinds.is_split = builder.is_split();
   kinds.may_change_later = builder.may_change_later();
   kinds.differs_from_former = builder.differs_from_former();
   return kinds;

@@ -11,14 +11,17 @@ struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
   ModelTraits traits;
+  std::vector<bool> is_split;  ///< By edge of the graph.
   /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
   bool may_change_later = false;
   bool differs_from_former = false;  ///< In their weights.
 };
 
 /// Gives each round its order, weights and backers. Rounds that then decode alike share a kind, which takes
-/// its points and defect chances from the first of them. `twins` is for `find_parts`.
+/// its points and defect chances from the first of them. `twins` is for `find_parts`, and `is_split` for
+/// `weigh_graph`.
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers, Edition edition, std::span<const uint32_t> twins = {});
+                 const Layers& layers, Edition edition, std::span<const uint32_t> twins = {},
+                 const std::vector<bool>& is_split = {});
 
 }  // namespace seamgrid

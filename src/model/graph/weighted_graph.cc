@@ -99,13 +99,14 @@ void drop_absent_pieces(WeightedGraph& weighted) {
 }  // namespace
 
 WeightedGraph weigh_graph(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                          const Layers& layers, Edition edition) {
+                          const Layers& layers, Edition edition, const std::vector<bool>& is_split) {
   check_pairs_of_pieces(dem.mechanisms);
   const size_t edges = graph.edges.size();
   WeightedGraph weighted{.chances = std::vector<double>(edges), .lone_chances = std::vector<double>(edges)};
   weighted.joint_errors.reserve(dem.mechanisms.all.size());
   weighted.pieces.reserve(dem.mechanisms.pieces.size());
-  PieceFinder finder(observables, graph, find_split_edges(dem, observables, graph, layers));
+  weighted.is_split = is_split.empty() ? find_split_edges(dem, observables, graph, layers) : is_split;
+  PieceFinder finder(observables, graph, weighted.is_split);
   for (const Mechanism& error : dem.mechanisms.all)
     add_error(weighted, std::min(error.probability, 1 - error.probability), finder.edges_of(error));
 

@@ -21,7 +21,8 @@ struct WeightedGraph {
   std::vector<double> chances;       ///< At most a half. It may be 0.
   std::vector<double> lone_chances;  ///< Of the errors that aren't among `joint_errors`.
   std::vector<bool> is_counted;      ///< See `find_counted_edges`.
-  std::vector<uint32_t> weights;     ///< With no upper limit, and 0 for an edge that is certain.
+  std::vector<bool> is_split;
+  std::vector<uint32_t> weights;  ///< With no upper limit, and 0 for an edge that is certain.
 
   std::vector<JointError> joint_errors;
   std::vector<uint32_t> pieces;  ///< Edges. The ranges of `joint_errors` hold no absent ones.
@@ -34,8 +35,8 @@ struct WeightedGraph {
   }
 };
 
-/// Throws `Error` past a limit.
+/// Throws `Error` past a limit. `is_split` is empty, or that of a graph with the same edges and observables.
 WeightedGraph weigh_graph(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                          const Layers& layers, Edition edition);
+                          const Layers& layers, Edition edition, const std::vector<bool>& is_split = {});
 
 }  // namespace seamgrid
