@@ -49,6 +49,40 @@ def test_it_makes_no_more_errors_than_pymatching() -> None:
     assert (own != flips).sum() <= 1.3 * (theirs != flips).sum() + 10
 
 
+@pytest.mark.parametrize("windows", [{}, {"core": 300}, {"buffer": 300}])
+def test_a_check_that_tells_nothing_needs_both_a_core_and_a_buffer(windows: dict[str, int]) -> None:
+    with pytest.raises(sg.Error, match="too noisy.*both a core and a buffer"):
+        sg.Program(blocks_of(0.5), after=AFTER, **windows)
+
+
+@pytest.mark.parametrize("dead_rounds", [199, 190, 100])
+def test_with_both_it_is_as_accurate_as_pymatching(
+    make_cluster: Callable[..., Cluster], dead_rounds: int
+) -> None:
+    """The check heals, by a block of its own."""
+    blocks = blocks_of(0.001) | {"dead": blocks_of(0.5)["idle"]}
+    after = {name: ["dead", "idle", "end"] for name in ("start", "dead", "idle")} | {"idle": ["idle", "end"]}
+    order = ["start", *["dead"] * dead_rounds, *["idle"] * (199 - dead_rounds), "end"]
+    circuit = sum((blocks[name] for name in order), stim.Circuit())
+    bits = circuit.compile_sampler(seed=1).sample(1000)
+    events, flips = circuit.compile_m2d_converter().convert(measurements=bits, separate_observables=True)
+    with pytest.warns(UserWarning, match="if a check stays dead for longer"):
+        program = sg.Program(blocks, after=after, core=50, buffer=200)
+
+    def predictions(run: sg.ProgramRun, shots: np.ndarray) -> np.ndarray:
+        for shot in shots:
+            for name, piece in zip(order, np.split(shot, range(4, 801, 4)), strict=True):
+                run.append(name, piece)
+        run.close(120)
+        return np.array([update.prediction for update in run if update.completes_shot])
+
+    own = predictions(program.open(), bits)
+    theirs = pymatching.Matching.from_stim_circuit(circuit).decode_batch(events)
+    assert (own != flips).sum() <= 1.3 * (theirs != flips).sum() + 10
+    client = sg.Cluster(make_cluster(1, "--units", 1).file)
+    assert np.array_equal(predictions(client.open_program("run", program), bits[:50]), own[:50])
+
+
 @pytest.mark.parametrize(("was", "now"), [(0.42, 0.45), (0.01, 0.45), (0.45, 0.01)])
 def test_new_noise_on_a_cluster_decodes_alike_and_is_deleted(
     make_cluster: Callable[..., Cluster], was: float, now: float

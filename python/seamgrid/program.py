@@ -57,7 +57,7 @@ class Program:
         if unknown := after.keys() - blocks.keys():
             raise Error(f"`after` names {min(unknown)!r}, which is no block")
         compiled = _core.Program(_core_blocks(blocks, after), _error_model_of)
-        model = Model(compiled.model())
+        model = Model(compiled.model_to_run() if core is None or buffer is None else compiled.model())
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
             compiled = compiled.with_windows_of(model._compiled)

@@ -5,6 +5,7 @@
 #include "device/program/interpreter.h"
 #include "device/program/new_noise.h"
 #include "model/revised.h"
+#include "model/windowing.h"
 
 namespace seamgrid {
 namespace {
@@ -32,11 +33,21 @@ std::unique_ptr<device::Core> make_core(const std::shared_ptr<const CompiledProg
 }  // namespace
 
 Program::Program(std::span<const Block> blocks, const ErrorModelOf& error_model_of)
-    : compiled_(compile(blocks, error_model_of)), model_(compiled_->model) {}
+    : compiled_(compile(blocks, error_model_of)),
+      model_(compiled_->model),
+      has_windows_(model_.windowing() != kNoDefaultWindows) {}
+
+const Model& Program::model_to_run() const {
+  if (has_windows_) return model_;
+  throw Error(
+      "the program: it is too noisy for any window to suit every shot, as when a check is dead. Give both a "
+      "core and a buffer, which is as long as that may last");
+}
 
 Program Program::with_windowing(const Windowing& windowing) const {
   if (windowing.core == 0) throw Error("a program's shots can't be decoded whole, since they have no length");
   Program changed = *this;
+  changed.has_windows_ = true;
   changed.model_ = model_.with_windowing(windowing);
   if (const Model* const former = model_.former())
     changed.model_ = changed.model_.with_former(former->with_windowing(windowing));
@@ -64,7 +75,7 @@ std::vector<uint32_t> Program::observables_of(std::string_view block) const {
 uint32_t Program::held_back() const { return compiled_->cover.reach.after; }
 
 ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
-    : DeviceStream(make_core(program.compiled_, program.model(), options)),
+    : DeviceStream(make_core(program.compiled_, program.model_to_run(), options)),
       program_(program.compiled_),
       in_use_(program) {
   if (program.noise_) set_noise(program);

@@ -25,6 +25,8 @@ class Program {
   Program(std::span<const Block> blocks, const ErrorModelOf& error_model_of);
 
   const Model& model() const { return model_; }
+  /// The same, but throws `Error` if it is too noisy for default windows, and hasn't been given others.
+  const Model& model_to_run() const;
   /// Throws `Error` if those are no windows.
   Program with_windowing(const Windowing& windowing) const;
   /// With other noise in some blocks, whose `next` is ignored. It takes about as long as compiling, and can
@@ -42,6 +44,7 @@ class Program {
 
   std::shared_ptr<const device::CompiledProgram> compiled_;
   Model model_;
+  bool has_windows_;
   std::shared_ptr<const device::NewNoise> noise_;
 };
 

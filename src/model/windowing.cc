@@ -194,6 +194,12 @@ std::optional<std::string> doubt_about_windows(const Model& model, const Windowi
                                                Round shot_length) {
   const bool is_one_window = shot_length != kEndless && shot_length <= Round{chosen.core} + chosen.buffer;
   if (chosen.core == 0 || is_one_window || chosen == model.windowing()) return std::nullopt;
+  if (model.steering() == Steering::kWeightsAndSlot && model.windowing() == kNoDefaultWindows) {
+    return fmt::format(
+        "a buffer of {} rounds may multiply the logical errors if a check stays dead for longer: no buffer "
+        "is enough for every shot of this program",
+        chosen.buffer);
+  }
   if (model.windowing().core == 0) {
     return fmt::format(
         "a buffer of {} rounds may multiply the logical errors: none is known to be enough for this model, "

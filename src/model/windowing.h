@@ -4,6 +4,7 @@
 #include <string>
 
 #include "model/graph/layers.h"
+#include "model/limits.h"
 #include "model/model.h"
 
 namespace seamgrid {
@@ -18,6 +19,9 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
 /// them. Any other model keeps its own.
 Windowing windowing_for_unknown_observables(const Model& model, const Mechanisms& errors,
                                             const Layers& layers);
+
+/// A program's model must have windows. It has these, the longest, if even they are too short for its noise.
+constexpr Windowing kNoDefaultWindows{kMaxWindowRounds / 3, kMaxWindowRounds / 3};
 
 /// What a user says of the windows.
 struct WindowChoice {

@@ -16,6 +16,7 @@ void bind_program(nb::module_& module) {
   nb::class_<Program>(module, "Program")
       .def(nb::init<const std::vector<Block>&, const ErrorModelOf&>(), WithoutGil())
       .def("model", [](const Program& self) { return self.model(); })
+      .def("model_to_run", [](const Program& self) { return self.model_to_run(); })
       .def("with_windows_of",
            [](const Program& self, const Model& model) { return self.with_windowing(model.windowing()); })
       .def(

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/limits.h"
 #include "model/windowing.h"
 #include "model/windows/overlap.h"
 
@@ -12,7 +11,6 @@ namespace {
 
 /// A program waits for its outcomes, so its core is far shorter than a memory's. See journal/programs.md.
 constexpr uint32_t kCoreInBuffers = 1;
-constexpr uint32_t kLongestBuffer = kMaxWindowRounds / (kCoreInBuffers + 2);
 
 }  // namespace
 
@@ -50,7 +48,7 @@ Windowing default_windows(const CompiledCover& compiled) {
   std::vector<double> faded(stages.size());  // By stage: the least over `overlap` rounds from it.
   uint32_t overlap = 0;
   for (; std::ranges::min(faded) < logical_cost; overlap++) {
-    if (overlap >= kLongestBuffer) throw Error("it is too noisy for any window");
+    if (overlap >= kNoDefaultWindows.buffer) return kNoDefaultWindows;
     std::vector<double> further;
     for (const Stage& stage : stages) {
       double least = overlap == 0 ? 0 : INFINITY;
