@@ -106,5 +106,5 @@ The night's worst was 74, 21 and 24 ms, so it held twice. The causes weren't iso
 
 ## Checks
 
-Three decoders agree edge for edge: the fast path on three instruction sets, the reference, and `tests/ensemble_rule.py`, which follows the page and has its own compiler. The fast path tells tried cycles by a 64-bit hash,
-and the other two by their edges. A collision would change an edge against the reference, but alike on every machine.
+Three decoders agree edge for edge: the fast path on three instruction sets, the reference, and `tests/ensemble_rule.py`, which follows the page and has its own compiler. All three tell tried cycles by their edges.
+The fast path [first used a 64-bit hash](bug-ensemble_tells_cycles_exactly.md).
