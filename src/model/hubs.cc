@@ -1,9 +1,8 @@
 #include "model/hubs.h"
 
 #include <cstring>
-#include <map>
-#include <utility>
 
+#include "model/free_paths.h"
 #include "model/stored_form.h"
 
 namespace seamgrid {
@@ -53,15 +52,13 @@ bool has_dead_check(const Model& model) {
   const uint32_t long_path = model.steering() == Steering::kWeightsAndSlot ? 8 : 16;
   const auto [head, period, tail] = model.folding();
   const Round length = period != 0 ? kEndless : head;
-  std::map<DetectorIndex, uint32_t> ending_at;
+  FreePaths paths(/*for_meeting=*/1);
   for (Round round = 0; round < head + (period != 0 ? period + long_path : 0); round++) {
-    std::map<DetectorIndex, uint32_t> before = std::exchange(ending_at, {});
-    for (const Edge& edge : present_edges(model.kind(round, length))) {
-      if (edge.weight > kNearlyFree || edge.far != Far::kNextRound) continue;
-      uint32_t& edges = ending_at[edge.to];
-      edges = std::max(edges, before[edge.from] + 1);
-      if (edges == long_path) return true;
+    const RoundKind& kind = model.kind(round, length);
+    for (const Edge& edge : present_edges(kind)) {
+      if (edge.weight <= kNearlyFree) paths.add(edge);
     }
+    if (paths.end_round(kind) >= long_path) return true;
   }
   return false;
 }
