@@ -64,9 +64,9 @@ class Disk {
   virtual void read(std::vector<Location> locations, ReadFrom source,
                     std::function<void(std::vector<Blob>)> done) = 0;
   /// Keeps the segments as they are by then where no run will find them, however they are removed later.
-  virtual void keep_copy() {}
-  /// Deletes all that this run has kept so.
-  virtual void drop_copy() {}
+  /// What is kept under a `name` can be deleted again, by any run.
+  virtual void keep_copy(std::optional<uint64_t> /*name*/) {}
+  virtual void drop_copy(uint64_t /*name*/) {}
   /// Later runs won't take these files for copies, but will any copy of them. The mark is above `after`.
   virtual void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t mark)>& /*on_marked*/) {
   }

@@ -37,8 +37,8 @@ void Doubts::weigh(const Replica& replica, const std::function<bool(NodeId)>& ha
       "stream {} resumed without this node, which sets its rounds aside in case they were lost; of the nodes "
       "that had them, {} have old disks, and {} have yet to answer",
       replica.id, gone_back, doubt.awaited);
-  gone_back == 0 && !has_old_heir && !doubt.awaited.empty() ? store_.keep_copy_for_now() : store_.keep_copy();
-  for (const NodeId node : doubt.awaited) copy_awaits_[node] = doubt.since;
+  gone_back == 0 && !has_old_heir && !doubt.awaited.empty() ? store_.keep_copy_for_now(doubt.awaited)
+                                                            : store_.keep_copy();
   doubt.lacking = holders.size() / 2 + 1 - gone_back;
   if (doubt.awaited.size() < doubt.lacking) return;
   std::vector<Doubt>& doubts = store_.node().doubts;
@@ -55,7 +55,8 @@ void Doubts::tick() {
   const auto has_compared = [&](const auto& awaited) {
     return peers_.has_compared(awaited.first, awaited.second);
   };
-  if (std::erase_if(copy_awaits_, has_compared) != 0 && copy_awaits_.empty()) store_.release_copy();
+  std::map<NodeId, uint64_t>& copy_awaits = store_.node().copy_awaits;
+  if (std::erase_if(copy_awaits, has_compared) != 0 && copy_awaits.empty()) store_.release_copy();
   std::vector<Doubt>& doubts = store_.node().doubts;
   for (Doubt& doubt : doubts) {
     doubt.blame(std::erase_if(doubt.awaited, [&](NodeId node) { return is_removed(node); }));

@@ -7,7 +7,7 @@ namespace seamgrid::roundlog {
 /// Decides about entries that a replica must drop for a log which resumed without it, and which no mark shows
 /// to have them. They are missing there only if a disk that had them went back. Unless enough of those disks
 /// prove intact, the entries are set aside at once. The stream is reported only when most of the disks have
-/// proved old or been removed, which may be much later. If all prove intact within this run, the copy goes.
+/// proved old or been removed, which may be much later. If all prove intact, the copy goes.
 class Doubts {
  public:
   Doubts(Store& store, Peers& peers, const ClusterInfo& cluster)
@@ -26,8 +26,6 @@ class Doubts {
   Store& store_;
   Peers& peers_;
   const ClusterInfo& cluster_;
-  /// This run's copy waits for these to compare their disks with a heartbeat from after these stamps.
-  std::map<NodeId, uint64_t> copy_awaits_;
 };
 
 }  // namespace seamgrid::roundlog

@@ -27,8 +27,8 @@ class SimulatedDisk final : public Disk {
     was_copied = false;
   }
   void set_aside() override;
-  void keep_copy() override { world_.count("journal copied aside"); }
-  void drop_copy() override { world_.count("copy of journal dropped"); }
+  void keep_copy(std::optional<uint64_t> /*name*/) override { world_.count("journal copied aside"); }
+  void drop_copy(uint64_t /*name*/) override { world_.count("copy of journal dropped"); }
   void remove(uint64_t segment) override;
 
   /// Each unsynced write is kept, lost or torn, and each recent removal may be undone.

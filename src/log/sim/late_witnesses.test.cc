@@ -50,7 +50,7 @@ TEST_F(LateWitnesses, ThatAreAllIntactFreeWhatWasSetAside) {
   EXPECT_EQ(dropped_after_start_of(4), 1);
 }
 
-TEST_F(LateWitnesses, DISABLED_FreeWhatAnEarlierRunSetAside) {
+TEST_F(LateWitnesses, FreeWhatAnEarlierRunSetAside) {
   return_beside_two();
   restart(0);
   EXPECT_EQ(dropped_after_start_of(3), 0);
@@ -61,6 +61,24 @@ TEST_F(LateWitnesses, OfWhichOneIsOldLeaveItThere) {
   const Platter old = nodes[4].platter;
   return_beside_two();
   nodes[4].platter = old;
+  EXPECT_EQ(dropped_after_start_of(3) + dropped_after_start_of(4), 0);
+}
+
+TEST_F(LateWitnesses, OfWhichOneIsOldLeaveItThereThroughRestarts) {
+  const Platter old = nodes[4].platter;
+  return_beside_two();
+  nodes[4].platter = old;
+  restart(0);
+  EXPECT_EQ(dropped_after_start_of(4), 0);
+  restart(0);
+  EXPECT_EQ(dropped_after_start_of(3), 0);
+}
+
+TEST_F(LateWitnesses, FreeNothingThatACopiedJournalNames) {
+  return_beside_two();
+  nodes[0].crash();
+  nodes[0].disk_is_copy = true;
+  nodes[0].start();
   EXPECT_EQ(dropped_after_start_of(3) + dropped_after_start_of(4), 0);
 }
 

@@ -128,13 +128,12 @@ class FileDisk final : public Disk {
     });
   }
 
-  void keep_copy() override {
-    asio::post(remover_, [this, segments = files_.numbers()] { files_.link_aside(segments); });
+  void keep_copy(std::optional<uint64_t> name) override {
+    asio::post(remover_, [this, name, segments = files_.numbers()] { files_.link_aside(segments, name); });
   }
 
-  void drop_copy() override {
-    if (bad_blocks_.empty())
-      asio::post(remover_, [this] { files_.unlink_aside(); });  // Their segments are there too.
+  void drop_copy(uint64_t name) override {
+    asio::post(remover_, [this, name] { files_.unlink_aside(name); });
   }
 
   void set_freeing(bool is_freeing) override { files_.set_freeing(is_freeing); }

@@ -81,7 +81,7 @@ TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
 TEST_F(FileDiskTest, AKeptCopyOutlivesTheReuseOfItsSegments) {
   reopen();
   ASSERT_EQ(write(1, 0, small), "");
-  disk->keep_copy();
+  disk->keep_copy(std::nullopt);
   disk->remove(1);
   reopen();
   ASSERT_EQ(write(2, 0, large), "");
@@ -91,6 +91,23 @@ TEST_F(FileDiskTest, AKeptCopyOutlivesTheReuseOfItsSegments) {
   ASSERT_NE(aside, end(files));
   path = aside->path();
   reopen();
+  EXPECT_EQ(disk->read_now({1, 0, kDiskBlock}), small);
+}
+
+TEST_F(FileDiskTest, ALaterRunDropsOnlyTheCopyThatItNames) {
+  const auto copies = [&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator(path),
+                                 [](const auto& file) { return file.is_directory(); });
+  };
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  disk->keep_copy(std::nullopt);
+  disk->keep_copy(7);
+  reopen();
+  EXPECT_EQ(copies(), 2);
+  disk->drop_copy(7);
+  reopen();
+  EXPECT_EQ(copies(), 1);
   EXPECT_EQ(disk->read_now({1, 0, kDiskBlock}), small);
 }
 

@@ -156,6 +156,10 @@ Path SegmentFiles::path_of(uint64_t segment) const {
   return directory_ / fmt::format("{:020}.segment", segment);
 }
 
+Path SegmentFiles::path_of_aside(uint64_t name) const {
+  return directory_ / fmt::format("aside-{:016x}", name);
+}
+
 Path SegmentFiles::path_of_spare(int spare) const { return directory_ / fmt::format("{}.spare", spare); }
 
 Path SegmentFiles::path_of_reserve(int part) const { return directory_ / fmt::format("reserve-{}", part); }
@@ -226,26 +230,28 @@ void SegmentFiles::set_aside() {
                aside.string());
 }
 
-void SegmentFiles::link_aside(const std::vector<uint64_t>& segments) const {
+void SegmentFiles::link_aside(const std::vector<uint64_t>& segments, std::optional<uint64_t> name) const {
+  const Path aside = name ? path_of_aside(*name) : aside_;
   try {
-    make_directories(aside_);
+    make_directories(aside);
     for (const uint64_t segment : segments) {
       const Path path = path_of(segment);
-      if (link(path.c_str(), (aside_ / path.filename()).c_str()) != 0 && errno != EEXIST)
+      if (link(path.c_str(), (aside / path.filename()).c_str()) != 0 && errno != EEXIST)
         throw_errno("can't link " + path.string());
       if (const auto file = find(segment)) own_change(*file);
     }
-    sync_directory(aside_);
-    spdlog::warn("the journal as it was stays in {}, which you may delete", aside_.string());
+    sync_directory(aside);
+    spdlog::warn("the journal as it was stays in {}, which you may delete", aside.string());
   } catch (const std::exception& error) {
     spdlog::error("can't keep a copy of the journal: {}", error.what());
   }
 }
 
-void SegmentFiles::unlink_aside() const {
+void SegmentFiles::unlink_aside(uint64_t name) const {
+  const Path aside = path_of_aside(name);
   std::error_code error;
-  std::filesystem::remove_all(aside_, error);
-  if (error) spdlog::warn("can't remove {}: {}", aside_.string(), error.message());
+  std::filesystem::remove_all(aside, error);
+  if (error) spdlog::warn("can't remove {}: {}", aside.string(), error.message());
   for (const uint64_t segment : numbers()) {
     if (const auto file = find(segment)) own_change(*file);
   }

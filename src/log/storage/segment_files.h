@@ -24,10 +24,10 @@ class SegmentFiles {
   std::shared_ptr<const Fd> find(uint64_t segment) const;
   /// Moves the segments into a folder of their own.
   void set_aside();
-  /// Gives them second names in such a folder, which is the same throughout a run. It only logs a failure.
-  void link_aside(const std::vector<uint64_t>& segments) const;
+  /// Gives them second names in such a folder, that of `name` or this run's own. It only logs a failure.
+  void link_aside(const std::vector<uint64_t>& segments, std::optional<uint64_t> name = {}) const;
   /// Removes that folder. It only logs a failure.
-  void unlink_aside() const;
+  void unlink_aside(uint64_t name) const;
 
   /// Forgets the segment. Hold the result until after `recycle`: closing a removed file can take long.
   std::shared_ptr<const Fd> release(uint64_t segment);
@@ -47,6 +47,7 @@ class SegmentFiles {
   /// holds what comes in a long stall, since fresh memory would make the next write stall too.
   static constexpr size_t kStagingBytes = size_t{32} << 20;
 
+  Path path_of_aside(uint64_t name) const;
   Path path_of_spare(int spare) const;
   Path path_of_reserve(int part) const;
   /// Removes files that hold no data, and says whether there were any.

@@ -43,6 +43,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   node_.has_lost_data |= journal_.synced_frame() == 0;
   if (journal_.has_condemned_segment())
     spdlog::warn("the journal is damaged; this node will copy what it lacks from the others");
+  // Later frames may have had the copy wait for more.
+  if (node_.copied || replayed.lost_frames || node_.stamp < options.noted_stamp) node_.copy_awaits.clear();
   if (replayed.lost_frames) {
     node_.damage_known_until = journal_.open_frame();
     for (auto& [id, replica] : replicas_) {  // The frames may have replaced a tail, or its epoch.
@@ -240,21 +242,27 @@ void Store::take_stranded(Replica& replica) {
   save_state(replica);
 }
 
-void Store::keep_copy() {
-  aside_ = Aside::kForGood;
-  disk_.keep_copy();
+void Store::keep_for_good() {
+  keeps_for_good_ = true;
+  node_.copy_awaits.clear();  // The next stamp saves it.
 }
 
-void Store::keep_copy_for_now() {
-  aside_ = std::max(aside_, Aside::kForNow);
-  disk_.keep_copy();
+void Store::keep_copy() {
+  keep_for_good();
+  disk_.keep_copy(std::nullopt);
+}
+
+void Store::keep_copy_for_now(const std::vector<NodeId>& awaited) {
+  if (keeps_for_good_) return keep_copy();
+  if (node_.copy_awaits.empty()) node_.copy_for_now = options_.run;
+  for (const NodeId node : awaited) node_.copy_awaits[node] = node_.stamp;
+  save_node();
+  disk_.keep_copy(node_.copy_for_now);
 }
 
 void Store::release_copy() {
-  if (aside_ != Aside::kForNow) return;
   spdlog::info("the other disks have proved intact, so the rounds that were set aside weren't lost");
-  aside_ = Aside::kNothing;
-  disk_.drop_copy();
+  disk_.drop_copy(node_.copy_for_now);
 }
 
 void Store::give_up(const Replica& replica) {
@@ -263,7 +271,7 @@ void Store::give_up(const Replica& replica) {
 }
 
 void Store::note_given_up(GivenUp::Stream stream) {
-  aside_ = Aside::kForGood;
+  keep_for_good();
   spdlog::warn("stream {} may have gone on without rounds that this node has", stream.id);
   std::vector<GivenUp::Stream>& listed = node_.given_up.listed;
   std::erase_if(listed,
@@ -277,7 +285,7 @@ void Store::note_given_up(GivenUp::Stream stream) {
 }
 
 void Store::note_gone_back(NodeId node) {
-  if (aside_ == Aside::kForNow) aside_ = Aside::kForGood;
+  if (!node_.copy_awaits.empty()) keep_for_good();
   for (Doubt& doubt : node_.doubts) doubt.blame(std::erase(doubt.awaited, node));  // The next stamp saves it.
   for (auto& [id, replica] : replicas_) {
     replica.peers_commit = {};  // It may have been that disk's, of a history that was given up.

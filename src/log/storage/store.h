@@ -60,9 +60,9 @@ class Store {
   const std::map<StreamId, Stranded>& stranded() const { return stranded_; }
   /// Before committed entries are given up: the journal as it is outlives them, where no run will find it.
   void keep_copy();
-  /// The same, only in case a peer's disk proves to be old.
-  void keep_copy_for_now();
-  /// None has. The copy goes, unless it is kept for another reason too.
+  /// The same, only in case one of these peers' disks proves to be old. See `NodeRecord::copy_awaits`.
+  void keep_copy_for_now(const std::vector<NodeId>& awaited);
+  /// None has, so that copy goes.
   void release_copy();
   /// The same without an operator's order, so the stream is also noted among the node's `given_up`.
   void give_up(const Replica& replica);
@@ -120,7 +120,8 @@ class Store {
     size_t cost;
   };
 
-  enum class Aside : uint8_t { kNothing, kForNow, kForGood };
+  /// Nothing that is set aside will be released, nor what this run sets aside later.
+  void keep_for_good();
 
   Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Replayed replayed);
   Location add(Replica& replica, const Record& record, const Blob& payload = {});
@@ -154,7 +155,7 @@ class Store {
   /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.
   std::deque<Cached> cached_;
   size_t cached_bytes_ = 0;
-  Aside aside_ = Aside::kNothing;  ///< Of this run.
+  bool keeps_for_good_ = false;
   uint64_t last_vote_frame_;
   uint64_t held_bytes_ = 0;
   uint64_t rounds_saved_ = 0;
