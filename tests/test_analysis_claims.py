@@ -342,3 +342,33 @@ def test_a_row_may_have_the_labels_of_many_runs(tmp_path: Path) -> None:
     labels = Counter({f"run:{10**15 + run}.1:0-10": 10 for run in range(6000)})
     stats = sinter.TaskStats("a", "x", {}, shots=60_000, custom_counts=labels)
     assert read_points([write(tmp_path / "a.csv", [stats])])[0].shots == 60_000
+
+
+def table_of(folder: Path, rows: Sequence[sinter.TaskStats]) -> str:
+    return seamgrid("analyze", write(folder / "a.csv", rows), "--out", folder / "figures").stdout
+
+
+@pytest.mark.parametrize(
+    ("per_shot", "stated", "is_known"), [(0.3, {}, False), (0.3, {"observables": 1}, True), (1e-5, {}, True)]
+)
+def test_the_table_has_no_rate_per_round_that_rests_on_unknown_observables(
+    tmp_path: Path, per_shot: float, stated: dict[str, int], is_known: bool
+) -> None:
+    table = table_of(tmp_path, [row({"d": 3, "rounds": 100, **stated}, per_shot, "theirs", 10**8)])
+    rate = summary_of(tmp_path / "a.csv")["points"][0]["per_round"]
+    interval = f"{rate['low']:.2e} to {rate['high']:.2e}"
+    assert (f"{rate['value']:.2e} ({interval})" in table) == is_known
+    assert (f"{interval} *" in table) == ("which observables failed" in table) == (not is_known)
+
+
+@pytest.mark.parametrize("shown_by", ["nothing", "rounds", "counts"])
+def test_the_table_says_what_a_fit_takes_for_granted(tmp_path: Path, shown_by: str) -> None:
+    rows = []
+    for d in (3, 5, 7):
+        metadata = {**FILE, "d": d, "file": f"d={d}.dem", "noise_id": f"{d:012}-11"}
+        each = row(metadata | ({"rounds": 11} if shown_by == "rounds" else {}), 0.1 ** (d / 2), shots=10**6)
+        counts = Counter({f"length:{each.decoder}:0:11": each.shots} if shown_by == "counts" else {})
+        rows.append(each.with_edits(custom_counts=counts))
+    table = table_of(tmp_path, rows)
+    assert ", if no floor" in table
+    assert ("[lengths unknown]" in table) == (shown_by == "nothing")

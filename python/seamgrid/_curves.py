@@ -200,6 +200,14 @@ def _mixed_lengths(points: Sequence[Point]) -> str:
     return f"{unit} are " + ", ".join(f"{length} at d = {d}" for d, length in by_unit[unit][:6])
 
 
+def has_unknown_lengths(points: Sequence[Point]) -> bool:
+    """Whether at most their models' layers show that these files' shots are comparable."""
+    files = [
+        point for point in points if point.rounds is None and point.evidence and "file" in point.metadata
+    ]
+    return not (all(point.history.repeats for point in files) or all(point.history.steps for point in files))
+
+
 def _mixed_length_key(points: Sequence[Point]) -> str:
     """A key that is named like a length, and rises with the distance but not in proportion."""
     for key in sorted({key for point in points if point.rounds is None for key in point.settings}):

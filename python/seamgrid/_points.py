@@ -223,6 +223,13 @@ class Point:
         return bool(self._extremes)
 
     @property
+    def has_only_a_range_per_round(self) -> bool:
+        """How its observables fail together, which its row doesn't show, matters more than chance does."""
+        own = self.rate.per_round
+        others = [rate.per_round for rate in self._extremes]
+        return any(own and other and not own.low <= other.value <= own.high for other in others)
+
+    @property
     def has_uncorrected_shots(self) -> bool:
         """Those that are left are then no fair sample."""
         return self.discards > 0 and self.is_a_sweeps and "postselected" not in self.metadata

@@ -22,6 +22,7 @@ from seamgrid._curves import (
     across_distances,
     beside_each_other,
     families,
+    has_unknown_lengths,
     panels,
     rivals,
     swept_key,
@@ -61,6 +62,7 @@ class FittedPanel(Generic[Fit]):
     panel: Panel
     fits: dict[str, Fit] = field(default_factory=dict)  # By the label of the points.
     unsupported: dict[str, str] = field(default_factory=dict)  # Why not, for the others.
+    of_unknown_lengths: set[str] = field(default_factory=set)  # The names of such fits.
 
     def fit_each(self, groups: dict[str, list[Point]], fit: Callable[[list[Point]], Fit]) -> None:
         for label, points in groups.items():
@@ -69,6 +71,8 @@ class FittedPanel(Generic[Fit]):
                 if why := why_apart(points):
                     raise Unsupported(why)
                 self.fits[label] = fit(points)
+                if has_unknown_lengths(points):
+                    self.of_unknown_lengths.add(self.name(label))
             except Unsupported as reason:
                 self.unsupported[label] = str(reason)
 
@@ -276,13 +280,16 @@ def _table(rows: Sequence[Sequence[object]]) -> Iterator[str]:
         yield "  ".join(cell.ljust(width) for cell, width in zip(cells, widths, strict=True)).rstrip()
 
 
-def _points_text(summary: dict[str, Any]) -> Iterator[str]:
+def _points_text(analysis: Analysis, summary: dict[str, Any]) -> Iterator[str]:
     points = summary["points"]
+    ranges = [point.has_only_a_range_per_round for point in sorted(analysis.points, key=_reading_order)]
     keys = sorted({key for point in points for key, value in point["metadata"].items() if value != ""})
     counted = ["shots", "errors", *(["discards"] if any(point["discards"] for point in points) else [])]
     rows: list[list[object]] = [[*keys, "code d", "decoder", *counted, "per shot", "per round", ""]]
-    for point in points:
+    for point, is_range in zip(points, ranges, strict=True):
         rates = [_with_interval(point[key], ".2e") for key in ("per_shot", "per_round")]
+        if is_range and point["per_round"]:
+            rates[1] = "{low:.2e} to {high:.2e} *".format(**point["per_round"])
         settings = [*(point["metadata"].get(key, "-") for key in keys), point["code_distance"] or "-"]
         counts = [point[key] for key in counted]
         if point["estimator"] == "splitting":
@@ -291,6 +298,8 @@ def _points_text(summary: dict[str, Any]) -> Iterator[str]:
     yield from _table(rows)
     if any(point["estimator"] == "splitting" for point in points):
         yield "~ Estimated by splitting, and not counted."
+    if any(is_range and point["per_round"] for point, is_range in zip(points, ranges, strict=True)):
+        yield "* Its row doesn't show which observables failed. If it has one, say so in `observables`."
 
 
 def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
@@ -300,10 +309,14 @@ def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
     return f"{rate} at {cut['discarded']:.1%}" if share or cut["discarded"] else rate
 
 
-def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
+def _fits_text(analysis: Analysis, summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
+    unchecked = {name for each in analysis.against_noise for name in each.of_unknown_lengths}
+    unchecked |= {name for each in analysis.against_distance for name in each.of_unknown_lengths}
+
     def mark(fit: dict[str, Any]) -> str:
         marks = {"poor_fit": " [poor fit]", "uses_estimates": " [with estimates]"}
-        return str(fit["of"]) + "".join(text for key, text in marks.items() if fit[key])
+        length = " [lengths unknown]" if fit["of"] in unchecked else ""
+        return str(fit["of"]) + "".join(text for key, text in marks.items() if fit[key]) + length
 
     def needed(fit: dict[str, Any]) -> str:
         for distance in fit["needed_distances"]:
@@ -312,7 +325,7 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
                 return (
                     _with_interval(distance, ".1f") + ", measured"
                     if is_measured
-                    else _with_interval(distance, ".0f")
+                    else _with_interval(distance, ".0f") + ", if no floor"
                 )
         return str(fit["why_no_projection"])
 
@@ -341,6 +354,8 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
             yield f"and {len(rows) - most} more, which `seamgrid analyze` prints"
     if any(fit["poor_fit"] for fit in summary["thresholds"] + summary["suppression"]):
         yield "A poor fit's interval is widened, but may still be off: the distances follow no one law."
+    if unchecked:
+        yield "A fit of unknown lengths holds only if they are equal, or a multiple of d: state the rounds."
     if any(fit["value"] > 1 and not fit["below_threshold"] for fit in summary["suppression"]):
         yield "A Λ over 1 doesn't prove a noise to be below the threshold: longer shots alone can give that."
     reasons = [f"No {each['fit']} for {each['of']}: {each['reason']}." for each in summary["unsupported"]]
@@ -357,7 +372,7 @@ def _after_sweep(out: Path) -> None:
     had_fits = (out / "analysis/analysis.json").exists()
     if had_fits or summary["thresholds"] or summary["suppression"] or summary["discards"]:
         analysis.save(out / "analysis", only_fits=True)
-        print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
+        print("\n".join(_fits_text(analysis, summary, _LINES_AFTER_A_SWEEP)))
 
 
 def main() -> None:
@@ -381,7 +396,8 @@ def main() -> None:
     except (OSError, ValueError) as error:
         sys.exit(str(error))
     summary = analysis.summary()
-    text = [*_points_text(summary), *_fits_text(summary), "", f"The plots and all figures are in {out}."]
+    text = [*_points_text(analysis, summary), *_fits_text(analysis, summary)]
+    text += ["", f"The plots and all figures are in {out}."]
     print(json.dumps(summary, indent=1) if arguments.json else "\n".join(text))
 
 
