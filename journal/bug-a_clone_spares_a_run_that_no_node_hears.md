@@ -8,6 +8,8 @@
 
 **What remains.** If no node has a connection from the original, a clone still deletes its streams (`tests/bugs/open/a_clone_spares_a_run_that_no_node_hears.py`). It sees the same disk and the same cluster as the original would after a reboot, so no rule can tell them apart.
 
+In one run, the original then named its deleted streams, saved what it had counted, and ended with status 1. So it loses the rest of its time, and its shots under way.
+
 So on that one view, a run must delete the streams for one promise, and spare them for the other. None of these was built:
 
 | Option | Why not |

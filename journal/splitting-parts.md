@@ -32,6 +32,7 @@ Those fell on paper. None was built.
 The median took 1.8 s of CPU time, and the longest 78 s. Those codes are small, and have one round. The finder's surface codes over many rounds are in the bugs' entries.
 
 At 92643f1b, seeds 2000 to 2399 all got a rate, from 0.74 to 1.13 of the exact one, and all 400 intervals covered it. CI runs only 12 such circuits, and allows each four standard errors.
+At d234d478, after the last change to splitting, seeds 51000 to 51399 all got a rate, from 0.82 to 1.17 of the exact one. All 400 intervals covered it. The first 22 of those seeds had been started once before, and nothing was changed after seeing them.
 At 1659ec20, the three points of the manual's workload and the tutorial's six, run as a workload, all got rates. The tutorial's distances came out as 17.8, 19.7 and 24.6.
 Short buffers, and dropouts in surface codes, are still unchecked.
 

@@ -75,4 +75,4 @@ The tallies also keep those four numbers for each save of a point's latest run, 
 (`Out.ABareCopyFromMidRunIsSetAsideThoughOthersRowsAreInIt`). That costs about 3 KB for each point. Keeping every run's would add as much each night, to a file that is written every few seconds.
 
 A copy from the middle of an older run, or one that was combined with shots that the file lacks, still counts as others' shots, as it does in sinter (`tests/bugs/open/a_bare_row_with_unseen_shots_counts_ours_once.py`). No rule can end that:
-any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. Only refusing every bare row would do, and those are all that earlier releases wrote.
+any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. Refusing those [was tried](bug-a_bare_row_with_unseen_shots_counts_ours_once.md), and drops rows that earlier releases wrote.
