@@ -10,4 +10,4 @@
 
 **Cost:** None known.
 
-**Left open:** With `replicas`, the limit is still one for each node, judged by the node that is asked.
+With `replicas`, a node likewise holds only some of a user's models. That has [its own entry](bug-a_users_models_count_in_every_cell.md).

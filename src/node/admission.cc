@@ -35,17 +35,20 @@ struct SharedBound {
 
 }  // namespace
 
+std::optional<NoRoom> check_models(uint64_t bytes, const UserLimits& limits) {
+  if (bytes <= limits.model_bytes) return std::nullopt;
+  return NoRoom{
+      fmt::format("the models of this user's streams would take {} bytes, over the limit of {}. "
+                  "Delete streams, closed ones too, or raise the user's model_mib",
+                  bytes, limits.model_bytes)};
+}
+
 std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const UserLimits& limits,
                                             uint64_t reserve, uint64_t model_bytes, uint64_t awaited) const {
   const UserHolding user = holding_of_user(stream);
   const uint64_t user_held = user.unread_bytes + awaited;
   model_bytes = user.has_model ? 0 : user.model_bytes + model_bytes;
-  if (model_bytes > limits.model_bytes) {
-    return NoRoom{
-        fmt::format("the models of this user's streams would take {} bytes, over the limit of {}. "
-                    "Delete streams, closed ones too, or raise the user's model_mib",
-                    model_bytes, limits.model_bytes)};
-  }
+  if (auto no_room = check_models(model_bytes, limits)) return no_room;
   for (const auto& [whose, held, bound] : {std::tuple{"stream", uint64_t{0}, limits_.stream.unread_bytes},
                                            {"user", user_held, limits.bounds.unread_bytes},
                                            {"node", node_held_.unread_bytes, limits_.node.unread_bytes}}) {

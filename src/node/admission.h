@@ -38,6 +38,9 @@ struct NoRoom {
   bool on_this_disk = false;  ///< Another node may have room.
 };
 
+/// Whether a user's models may take so much.
+std::optional<NoRoom> check_models(uint64_t bytes, const UserLimits& limits);
+
 /// Decides whether a node takes more rounds. Pure bookkeeping.
 ///
 /// A bound that many share starts to refuse when three quarters full, but only those who hold more than an

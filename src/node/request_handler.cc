@@ -64,7 +64,10 @@ struct RequestHandler {
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::map<RunTag, uint64_t> promised = room_of_opening_runs(wanted.user);
-    const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model, promised);
+    const std::optional<uint64_t> other_models = bytes_of_other_models(wanted);
+    std::optional<NoRoom> no_room =
+        other_models ? check_models(*other_models + wanted.model_bytes, limits) : std::nullopt;
+    if (!no_room) no_room = parts.streams.check_room(wanted, limits, model, promised);
     const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
     // A node judges the room by its own streams, so one that is given none can't.
     if (const auto own = catalog.members.find(parts.self);
@@ -84,6 +87,9 @@ struct RequestHandler {
                     .reason = "this node is reading the models of streams that may take the user's room"});
     OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
     room.revision = catalog.revision;
+    if (other_models)
+      room.model_bytes =
+          std::min(room.model_bytes, limits.model_bytes - std::min(limits.model_bytes, *other_models));
     for (const auto& [run, bytes] : promised) room.opening_runs.insert(run);
     const auto done = [*this, open, ready](const CatalogResult& result) {
       const bool is_overtaken = result.outcome == CatalogResult::Outcome::kDone && !result.stream &&
@@ -91,6 +97,19 @@ struct RequestHandler {
       is_overtaken ? create(open, ready, true) : reply(answer_of(result));
     };
     parts.control.create_stream(wanted, done, open.as_of, open.near, caller, room);
+  }
+
+  /// Of its user's streams on all nodes. Nothing if one of those has its model, or if this node has them all.
+  std::optional<uint64_t> bytes_of_other_models(const StreamRecord& wanted) const {
+    if (parts.cluster.replicas == 0) return std::nullopt;
+    std::set<std::string_view> counted;
+    uint64_t bytes = 0;
+    for (const StreamId id : parts.control.indexed_catalog().streams_of(wanted.user)) {
+      const StreamRecord& other = *parts.control.catalog().stream(id);
+      if (other.model_id == wanted.model_id) return std::nullopt;
+      if (counted.insert(other.model_id).second) bytes += other.model_bytes;
+    }
+    return bytes;
   }
 
   std::map<RunTag, uint64_t> room_of_opening_runs(const std::string& user) const {

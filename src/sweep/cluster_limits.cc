@@ -138,9 +138,10 @@ void check_cluster_limits(std::vector<PreparedEntry> entries, std::optional<doub
     const UserLimits own_limits = catalog.limits_of(user, limits.user);
     const size_t allowed = own_limits.streams;
     const auto [wanted, model_bytes, reserved_bytes] = peak_of(own, kOverlapSeconds);
-    if (share_of_a_node * static_cast<double>(model_bytes) > static_cast<double>(own_limits.model_bytes)) {
+    if (model_bytes > own_limits.model_bytes) {
       throw Error(
-          "user {}'s models take {} bytes, and a node keeps {} for them; split the workload, or raise the "
+          "user {}'s models take {} bytes, and the cluster keeps {} for them; split the workload, or raise "
+          "the "
           "limit with `seamgrid user limit --model_mib`",
           user, model_bytes, own_limits.model_bytes);
     }
