@@ -12,4 +12,5 @@
 
 **Left open:** A client that tells each replica something else, such as another first entry, and calls it committed. Each hears only what an honest client could have said, so no check of its own can refuse it.
 Replicas would have to hear each mark from a majority before they commit it. That adds a hop to every correction, and six or twenty messages to every batch. It wasn't built.
-Blaming the client afterwards was, and also blamed honest ones. `tests/bugs/open/a_false_commit_makes_no_node_unhealthy.py` shows it.
+[Three tries](bug-a_false_release_makes_no_node_unhealthy.md) without that failed: the last blamed the client afterwards, and also blamed honest ones in 9 of 3,000 seeds.
+Nor can a later comparison be sure. Replicas whose disks went back unnoticed, and that an honest client then wrote to, also hold different committed entries, and calling those healthy would let an operator stop the only copy of acknowledged rounds. `tests/bugs/open/a_false_commit_makes_no_node_unhealthy.py` shows it.

@@ -16,4 +16,8 @@ It also goes by an earlier resumption that both remember, if it had committed al
 
 **Cost:** Up to 18 bytes in a stream's state for each resumption that a replica misses.
 
+**What failed:** Sending the number with the rounds. In the open case the three replicas that resume each name it differently, and the power fails before gossip has settled on one. So a writer's first `Append` carried the greatest number of
+the promises that held its whole log, and each replica that counted in its epoch took that. The report still came, and `TwoHistories.AReplicaThatHasYieldedVotesOnlyWithTheKeptCursor` then lost its cursor. It was taken out.
+From reading, the last rounds' commit isn't on disk at the power loss, so nobody counts them under any number. Counting an uncommitted tail would vouch for entries that may yet be replaced, and so could hide a real loss.
+
 **Left open:** Rounds that came under a resumption whose number never reached the others. With what it is told, the replica can't tell that from a majority that went back together. Seeds 100 to 6099 no longer meet it, but `tests/bugs/open/a_returning_replica_reports_no_false_loss.py` does.
