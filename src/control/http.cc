@@ -23,12 +23,11 @@ HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(
 
 HttpClient::~HttpClient() = default;
 
-HttpReply HttpClient::post(const std::string& path, const std::string& body, const char* content_type,
-                           Duration timeout) {
+HttpReply HttpClient::exchange(Duration timeout, const auto& request) {
   client_->set_connection_timeout(timeout);
   client_->set_write_timeout(timeout);
   client_->set_read_timeout(timeout);
-  httplib::Result result = client_->Post(path, body, content_type);
+  httplib::Result result = request();
   if (const auto* const tls = dynamic_cast<const httplib::SSLClient*>(client_.get());
       tls != nullptr && result.error() == httplib::Error::SSLServerVerification) {
     const long verdict = tls->get_openssl_verify_result();
@@ -40,6 +39,15 @@ HttpReply HttpClient::post(const std::string& path, const std::string& body, con
     throw Unavailable("no answer from {} ({} error)", to_string(server_), httplib::to_string(result.error()));
   }
   return {result->status, std::move(result->body)};
+}
+
+HttpReply HttpClient::post(const std::string& path, const std::string& body, const char* content_type,
+                           Duration timeout) {
+  return exchange(timeout, [&] { return client_->Post(path, body, content_type); });
+}
+
+HttpReply HttpClient::get(const std::string& path, Duration timeout) {
+  return exchange(timeout, [&] { return client_->Get(path); });
 }
 
 void HttpClient::post_for_lines(const std::string& path, const std::string& body,

@@ -29,6 +29,7 @@ class HttpClient {
   /// Throws `Unavailable`. The timeout holds for each of connecting, writing and reading.
   HttpReply post(const std::string& path, const std::string& body, const char* content_type,
                  Duration timeout);
+  HttpReply get(const std::string& path, Duration timeout);
   /// Gives `on_line` each line of a JSON request's endless reply, until that returns false, the connection
   /// fails, or another thread calls `interrupt`.
   void post_for_lines(const std::string& path, const std::string& body,
@@ -36,6 +37,8 @@ class HttpClient {
   void interrupt();
 
  private:
+  HttpReply exchange(Duration timeout, const auto& request);
+
   Address server_;
   std::unique_ptr<httplib::ClientImpl> client_;
 };

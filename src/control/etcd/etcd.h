@@ -68,6 +68,8 @@ class Etcd {
   virtual void remove(const Member& at, uint64_t id) = 0;
 
   virtual EtcdCondition condition(const Member& at) = 0;
+  /// If that member leads, the index of the first entry in its log that isn't committed. Otherwise 0.
+  virtual uint64_t first_uncommitted(const Member& at) = 0;
   /// Shrinks that member's file to what is in use. It serves nothing meanwhile.
   virtual void defragment(const Member& at) = 0;
   /// Ends every member's alarms, and returns their names.

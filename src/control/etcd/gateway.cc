@@ -172,9 +172,12 @@ EtcdGateway::EtcdGateway(TlsIdentity tls, WriteRelay* relay) : tls_(std::move(tl
 
 EtcdGateway::~EtcdGateway() = default;
 
+HttpClient& EtcdGateway::connection(const Member& at) {
+  return connections_.try_emplace(client_address(at), client_address(at), tls_).first->second;
+}
+
 Json EtcdGateway::call(const Member& at, const std::string& method, const Json& request, Duration timeout) {
-  HttpClient& http = connections_.try_emplace(client_address(at), client_address(at), tls_).first->second;
-  const HttpReply reply = http.post("/v3/" + method, request.dump(), "application/json", timeout);
+  const HttpReply reply = connection(at).post("/v3/" + method, request.dump(), "application/json", timeout);
   Json body = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
   if (!body.is_object())
     throw Unavailable("etcd's answer to {} isn't JSON (status {})", method, reply.status);
@@ -295,6 +298,20 @@ EtcdCondition EtcdGateway::condition(const Member& at) {
   const auto is_alarm = [](const Json& error) { return error.dump().find("alarm:") != std::string::npos; };
   return {std::any_of(status["errors"].begin(), status["errors"].end(), is_alarm), number(status, "dbSize"),
           number(status, "dbSizeInUse")};
+}
+
+// Only this page tells where the log ends. Raft lists the members' progress only on the leader.
+uint64_t EtcdGateway::first_uncommitted(const Member& at) {
+  const HttpReply reply = connection(at).get("/debug/vars", std::chrono::seconds(1));
+  try {
+    const Json raft = Json::parse(reply.body).at("raft.status");
+    const Json& progress = raft.at("progress");
+    const uint64_t next = raft.at("commit").get<uint64_t>() + 1;
+    const auto has_next = [&](const Json& member) { return member.at("match").get<uint64_t>() >= next; };
+    return std::any_of(progress.begin(), progress.end(), has_next) ? next : 0;
+  } catch (const Json::exception& error) {
+    throw Unavailable("etcd doesn't tell Raft's state: {}", error.what());
+  }
 }
 
 void EtcdGateway::defragment(const Member& at) {

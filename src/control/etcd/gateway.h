@@ -31,12 +31,14 @@ class EtcdGateway final : public Etcd {
   void promote(const Member& at, uint64_t id) override;
   void remove(const Member& at, uint64_t id) override;
   EtcdCondition condition(const Member& at) override;
+  uint64_t first_uncommitted(const Member& at) override;
   void defragment(const Member& at) override;
   std::vector<std::string> disarm(const Member& at) override;
 
  private:
   class Watch;
 
+  HttpClient& connection(const Member& at);
   nlohmann::json call(const Member& at, const std::string& method, const nlohmann::json& request,
                       Duration timeout);
 

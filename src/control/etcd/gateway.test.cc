@@ -49,6 +49,11 @@ class RealEtcd : public testing::Test {
   EtcdGateway gateway{{}};
 };
 
+TEST_F(RealEtcd, ALeaderWhoseWritesAreAnsweredHasNoneUncommitted) {
+  write({{.key = "key", .value = "value", .blind = true}});
+  EXPECT_EQ(gateway.first_uncommitted(node), 0);
+}
+
 TEST_F(RealEtcd, OpeningsThatRaceOnManyNodesPassNoLimit) {
   ClusterFile cluster{.name = "test"};
   cluster.limits.user.streams = 1000;

@@ -217,6 +217,7 @@ MembershipAction EtcdSupervisor::decide() {
     throw Error("the cluster knows node {} at {}; to move it, use `seamgrid machine replace`", self_.id,
                 to_string(nodes_.at(self_.id).address()));
   }
+  if (leads_in_vain()) return {Kind::kStop};
   if (is_at_rest()) {
     rules_.reset();
     restless_since_.reset();

@@ -118,6 +118,7 @@ class EtcdSupervisor {
   void check_store();
   bool is_vouched_for(const Catalog& store, uint64_t copys_revision);
   bool rule_out_twin();
+  bool leads_in_vain();
   bool is_at_rest();
   bool data_is_old() const;
   std::vector<NodeId> nodes_compared_with(const Catalog& own) const;
@@ -190,6 +191,8 @@ class EtcdSupervisor {
   uint64_t found_revision_ = 0;      ///< Of the store, when it was first read since etcd started.
   Time next_store_check_;
   Time next_upkeep_;
+  uint64_t awaited_entry_ = 0;  ///< See `Etcd::first_uncommitted`.
+  Time awaited_since_;
   bool is_full_ = false;                      ///< See `Upkeep::kFull`.
   std::vector<RaftMember> saved_membership_;  ///< What it would restart with.
   uint64_t last_learner_ = 0;

@@ -1,5 +1,9 @@
-// How an `EtcdSupervisor` makes sure of its own store, and that no other machine has taken its place.
+// How an `EtcdSupervisor` makes sure of its own store and office, and that no other machine has taken its
+// place.
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <ranges>
 
 #include "base/error.h"
@@ -65,6 +69,30 @@ bool EtcdSupervisor::is_vouched_for(const Catalog& store, uint64_t copys_revisio
   }
   fault_ = doubt;
   return is_alone;
+}
+
+// Raft's heartbeats are small, so a leader whose large packets are lost keeps its office, and answers reads.
+// A stuck disk would stop those too. Only its end lets the others elect one of themselves.
+bool EtcdSupervisor::leads_in_vain() {
+  const auto ask = [](const auto& question) -> decltype(question()) {
+    try {
+      return question();
+    } catch (const Unavailable&) {
+      return {};
+    }
+  };
+  const bool serves = quorum_ && quorum_->endpoint.id == self_.id;
+  const uint64_t entry = serves ? ask([&] { return etcd_.first_uncommitted(self_); }) : 0;
+  if (std::exchange(awaited_entry_, entry) != entry) awaited_since_ = host_.now();
+  if (entry == 0 || host_.now() - awaited_since_ < Policy::kStuckAfter) return false;
+  const std::vector<RaftMember>& members = quorum_->membership;
+  const size_t others = std::ranges::count_if(members, [&](const RaftMember& member) {
+    return !member.learner && member.node && member.node != self_.id &&
+           ask([&] { return etcd_.has_leader(nodes_.at(*member.node)); });
+  });
+  if (others < majority_of(std::ranges::count(members, false, &RaftMember::learner))) return false;
+  spdlog::warn("etcd: the others hear this leader, but get none of its writes; check the network's MTU");
+  return true;
 }
 
 // A machine that hung may wake after its name has gone to another. It may still find itself under that name,

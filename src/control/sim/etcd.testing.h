@@ -124,6 +124,8 @@ class SimulatedEtcd : public Etcd, public EtcdServer {
   void promote(const Member& at, uint64_t id) override;
   void remove(const Member& at, uint64_t id) override;
   EtcdCondition condition(const Member& at) override;
+  /// Its links lose no packets by their size.
+  uint64_t first_uncommitted(const Member&) override { return 0; }
   void defragment(const Member& at) override;
   std::vector<std::string> disarm(const Member& at) override;
 
