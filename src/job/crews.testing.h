@@ -50,6 +50,8 @@ class Crews {
         const Duration behind = std::min(delay + now - served_at, now - since);
         look.spells[stream] =
             awaited.contains(stream) ? Spell() : Spell{Spell::Stage::kFeeding, behind, behind};
+        if (stuck_since)
+          look.spells[stream] = {Spell::Stage::kHolding, {}, now - std::max(since, *stuck_since)};
       }
       return look;
     }
@@ -68,7 +70,8 @@ class Crews {
     std::set<uint32_t> awaited;
     Look untold;
     Time served_at;
-    Duration delay{};  ///< Of its streams' commit points.
+    Duration delay{};                 ///< Of its streams' commit points.
+    std::optional<Time> stuck_since;  ///< The last rounds of its streams have awaited a majority since then.
     bool is_loading = false;
     bool misses_ticks = false;
     Duration stopped_in_100_ms{};

@@ -455,9 +455,15 @@ void Takeover::send_beats(Time now) {
     // Its heir's bid would meet its successor's, and each might win an end.
     const bool is_to_blame =
         crew_.is_to_blame() && !may_hand_over && !hand_overs_.is_accepted(stream->record.id);
-    if (waited < Policy::kBeat || (!is_to_blame && crew_.has_majority_of(replicas, now))) continue;
-    for (const NodeId node : replicas)
-      beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
+    if (waited < Policy::kBeat) continue;
+    const bool tells_all = is_to_blame || !crew_.has_majority_of(replicas, now);
+    const bool is_stuck =
+        stream->spell->stage != Spell::Stage::kBidding && stream->spell->waited >= Policy::kStuckAfter;
+    for (const NodeId node : replicas) {
+      const Vitals* const vitals = is_stuck ? crew_.present(node, now) : nullptr;
+      if (tells_all || (vitals != nullptr && vitals->lateness.worst() < Policy::kKeepingUp))
+        beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
+    }
   }
   work_ = hand_overs_.work();
   for (const auto& [node, peer] : peers_) {

@@ -9,8 +9,9 @@ namespace seamgrid {
 /// A stream stays where it is until its generator hands it over, or the generators of a majority of its
 /// replicas see no progress in it. Progress is its generator's word, or new rounds on the voter's own
 /// replica. A generator withholds its word from a stream that is held up, if it hears no majority, or is late
-/// and can't hand the stream over. A stream that commits is taken only if it is *stranded*: a shunned
-/// generator has long held it up, while the voters' own links are prompt.
+/// and can't hand the stream over, or has long been stuck with it while the voter keeps up. A stream that
+/// commits is taken only if it is *stranded*: a shunned generator has long held it up, while the voters' own
+/// links are prompt.
 ///
 /// The vote is Raft's pre-vote: a generator that is cut off never bids, and so evicts nobody. Views that
 /// differ can only cost a second bid, since the log's epochs decide who has the stream.

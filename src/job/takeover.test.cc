@@ -452,6 +452,15 @@ TEST_F(FiveMachines, TakeThemIfItIsShunnedAndCannotHandThemOver) {
   EXPECT_EQ(streams_on(0), 0);
 }
 
+TEST_F(FiveMachines, TakeStreamsThatAreStuckOnOneThatSeemsFit) {
+  const size_t stuck = streams_on(2);
+  machines[2].stuck_since = loop.now();
+  EXPECT_EQ(moves_in(Policy::kStuckAfter - 1s), 0);
+  run_for(2s);
+  EXPECT_EQ(takeovers, stuck);
+  EXPECT_TRUE(are_all_served());
+}
+
 TEST_F(FiveMachines, LeaveAStreamThatIsDone) {
   const NodeId owner = owners[0];
   for (Machine& machine : machines)

@@ -24,6 +24,9 @@ struct TakeoverPolicy {
   /// journal/bug-a_power_loss_starts_no_storm_of_takeovers.md.
   static constexpr int kPatiencePerDelay = 4;
   static constexpr Duration kDelayMemory = Ms(8000);
+  /// A stream that has been held up for this long is given up to those that keep up, however fit its own
+  /// generator seems. A machine that loses only its large packets can't tell that it is to blame.
+  static constexpr Duration kStuckAfter = Ms(5000);
   /// For each generator before it that could take a stream, a generator waits this long.
   static constexpr Duration kTurn = Ms(150);
   /// And this long for a stream's first replica that is starting, if nobody has had the stream yet.

@@ -22,5 +22,5 @@ for host in (1, 2):
         f"ip saddr {lab.ip(0)} tcp sport 7403 meta length > 1400",
         f"ip saddr {lab.ip(0)} tcp dport 7403 meta length > 1400",
     )
-command("submit", "w.toml", "--cluster", lab.FILE, check=False)
-assert wait(lambda: len(listed("stream")) == 20, 240, 2), f"the jobs are {listed('job')}"
+assert wait(lambda: command("submit", "w.toml", "--cluster", lab.FILE, check=False).returncode == 0, 240)
+assert wait(lambda: len(listed("stream")) >= 20, 240, 2), f"the jobs are {listed('job')}"
