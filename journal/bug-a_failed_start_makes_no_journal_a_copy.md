@@ -14,4 +14,4 @@
 
 **Tests:** The script, and `CopyMarks.TellAnEarlierReleasesFailedStartFromEveryRestore`. The scripts of earlier releases' backups still pass.
 
-**Cost:** None measured. After a failed start a node still waits for absent replicas, or for `recover`, if its journal is of 0.2.0, which wrote no note, or its file system keeps no births, or it has been idle since its last segment's file was made.
+**Cost:** None measured. After a failed start a node still waits for absent replicas, or for `recover`, if its journal is of 0.2.0, which wrote no note, or its file system keeps no births, or it has been idle since its last segment's file was made. `tests/bugs/open/a_failed_start_of_the_second_release_makes_no_journal_a_copy.py` shows the first. Without a note, its journal looks just like one that was restored in place.
