@@ -114,10 +114,14 @@ struct RenewRunStreams {
   std::vector<StreamId> streams;
   SG_FIELDS(run, streams)
 };
-/// The six above are steps of this.
+/// Tells the generators that a lead can't reach that it has a majority.
+struct SignOfMajority {
+  SG_FIELDS()
+};
+/// The seven above are steps of this.
 struct JobChange {
   std::string id;
-  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams, RenewRunStreams> step;
+  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams, RenewRunStreams, SignOfMajority> step;
   // The node that is asked fills these in, so they aren't sent.
   Caller caller;
   int64_t time_ms = 0;

@@ -94,7 +94,8 @@ struct JobRecord {
   std::string name;
   /// Invariant: not empty, and a run is active only if all before it have ended.
   std::vector<JobRun> runs;
-  SG_FIELDS(id, owner, name, runs)
+  uint64_t majority_signs = 0;  ///< How often it has had a `SignOfMajority`. Earlier releases drop it.
+  SG_FIELDS(id, owner, name, runs, majority_signs)
   bool operator==(const JobRecord&) const = default;
 
   /// The first run that hasn't ended, or else the last.

@@ -223,6 +223,14 @@ struct JobPlanner {
     edit.put(job);
   }
 
+  void operator()(const SignOfMajority&) const {
+    check_is_node();
+    if (find() == nullptr || find()->current().has_ended()) return;
+    JobRecord job = *find();
+    ++job.majority_signs;
+    edit.put(job);
+  }
+
   void operator()(const CreateRunStreams& creation) const {
     check_is_node();
     const JobRun* const run = find() != nullptr ? find()->run(creation.run) : nullptr;

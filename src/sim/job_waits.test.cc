@@ -96,7 +96,7 @@ void expect_no_counts_by_three(size_t voters_among_them) {
 
 TEST(JobWaits, ForTheMajorityIfTheRestReachOnlyItsCatalog) { expect_no_counts_by_three(2); }
 
-TEST(JobWaits, DISABLED_ForTheMajorityThoughTheRestAreMostVoters) { expect_no_counts_by_three(3); }
+TEST(JobWaits, ForTheMajorityThoughTheRestAreMostVoters) { expect_no_counts_by_three(3); }
 
 }  // namespace
 }  // namespace seamgrid::simulator

@@ -15,7 +15,7 @@ class Errands {
  public:
   /// At most one errand is under way for each.
   struct Subject {
-    enum class Kind : uint8_t { kRun, kQueue, kOrphans, kRevoked } kind = Kind::kRun;
+    enum class Kind : uint8_t { kRun, kQueue, kOrphans, kRevoked, kSign } kind = Kind::kRun;
     RunTag run = 0;
     auto operator<=>(const Subject&) const = default;
   };

@@ -27,6 +27,12 @@ void Follower::on_saved(RunTag run, const ProgressNews& news) {
 }
 
 void Follower::follow(std::shared_ptr<const JobCatalog> catalog, uint64_t revision) {
+  const auto has_new_sign = [this](const auto& job) {
+    const auto before = catalog_->jobs.find(job.first);
+    return before != catalog_->jobs.end() && job.second.majority_signs > before->second.majority_signs;
+  };
+  if (catalog_ && catalog != catalog_ && std::ranges::any_of(catalog->jobs, has_new_sign))
+    majority_at_ = loop_.now();
   catalog_ = std::move(catalog);
   counts_.follow(*catalog_, revision);
   answer_visits();

@@ -34,7 +34,7 @@ class Follower {
 
   const KnownCounts& counts() const { return counts_; }
   std::optional<NodeId> holder() const;
-  /// When a lead that had a majority last visited it, or it began.
+  /// When a lead that had a majority last visited it or gave a sign in the catalog, or it began.
   Time majority_at() const { return majority_at_; }
 
  private:

@@ -20,6 +20,8 @@ struct LeadPolicy {
   /// One that follows the catalog, but has had no majority for this long, makes do with most voters.
   /// See journal/jobs-without-a-majority.md.
   static constexpr Duration kAwaitMajority = Ms(15'000);
+  /// One that has a majority, but not those voters, tells them so through the catalog this often.
+  static constexpr Duration kSignEvery = Ms(3000);
 
   static constexpr Duration kVisitEvery = JobPolicy::kVisitEvery;
   /// While a run is opening, since its start waits for three visits.
@@ -55,6 +57,7 @@ static_assert(LeadPolicy::kLongestStall + LeadPolicy::kVisitEvery < LeadPolicy::
 static_assert(4 * LeadPolicy::kVisitEvery < LeadPolicy::kTimeout);
 // An error waits for a cursor, a visit, a count and another visit.
 static_assert(2 * (LeadPolicy::kCountEvery + LeadPolicy::kVisitEvery) < JobPolicy::kCountsAge);
+static_assert(2 * (LeadPolicy::kTimeout + LeadPolicy::kSignEvery) < LeadPolicy::kAwaitMajority);
 // Or `Setbacks` would see no row of failures.
 static_assert(LeadPolicy::kRestAfterFailure < LeadPolicy::kTimeout);
 

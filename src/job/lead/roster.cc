@@ -35,6 +35,11 @@ bool Roster::has_quorum_ready_for(RunTag run) const {
   return is_quorum([&](NodeId node) { return find(node, run) != nullptr && find(node, run)->is_ready; });
 }
 
+bool Roster::has_rival_minority() const {
+  const std::vector<NodeId> others = absent();
+  return has_majority() && stand_in_for_a_majority({others.begin(), others.end()}, voters_);
+}
+
 bool Roster::may_earlier_method_prevail() const {
   const auto may_be_earlier = [this](NodeId node) {
     return earlier_at_.at(node) > followed_at_ - LeadPolicy::kAwaitMajority;

@@ -37,6 +37,8 @@ class Roster {
   const std::vector<NodeId>& voters() const { return voters_; }
   /// Whether most members have been out of reach for long, though the catalog goes on.
   bool makes_do() const { return makes_do_; }
+  /// Whether it has a majority, though those that are absent could make do.
+  bool has_rival_minority() const;
   /// Whether generators of an earlier method of splitting may be a majority, and so end a run by themselves.
   /// It waits only so long for those that are away.
   bool may_earlier_method_prevail() const;

@@ -40,6 +40,7 @@ void RunSteps::step(const JobCatalog& catalog, Time now) {
   if (!errands_.is_under_way({Kind::kRevoked})) cancel_for_revoked_users(catalog);
   if (!errands_.is_under_way({Kind::kQueue})) start_next(catalog);
   if (!errands_.is_under_way({Kind::kOrphans})) delete_orphans(catalog);
+  if (!errands_.is_under_way({Kind::kSign})) give_sign_of_majority(catalog, now);
 }
 
 void RunSteps::on_ended(const LedRun& run) {
@@ -228,6 +229,12 @@ void RunSteps::start_next(const JobCatalog& catalog) {
   if (const JobRecord* const job =
           next_to_start(catalog, roster_.cores(), roster_.unread_room(), roster_.held_outside_jobs()))
     errands_.start({Kind::kQueue}, {JobChange{job->id, AdvanceRun{job->current().tag, RunState::kOpening}}});
+}
+
+void RunSteps::give_sign_of_majority(const JobCatalog& catalog, Time now) {
+  if (catalog.jobs.empty() || now < signed_at_ + LeadPolicy::kSignEvery || !roster_.has_rival_minority()) return;
+  signed_at_ = now;
+  errands_.start({Kind::kSign}, {JobChange{catalog.jobs.begin()->first, SignOfMajority{}}});
 }
 
 void RunSteps::delete_orphans(const JobCatalog& catalog) {

@@ -44,6 +44,7 @@ class RunSteps {
   void cancel_for_revoked_users(const JobCatalog& catalog);
   void start_next(const JobCatalog& catalog);
   void delete_orphans(const JobCatalog& catalog);
+  void give_sign_of_majority(const JobCatalog& catalog, Time now);
 
   LeadMachine& machine_;
   const Roster& roster_;
@@ -51,6 +52,7 @@ class RunSteps {
   Errands& errands_;
   std::map<RunTag, Watch> watches_;      ///< Of active runs.
   std::map<StreamId, uint64_t> rounds_;  ///< For the cluster's count of deleted rounds.
+  Time signed_at_ = Time::min();
 };
 
 }  // namespace seamgrid
