@@ -140,7 +140,7 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
     if (const auto& successor = planned.points[i].successor)
       outlook->seconds_left[successor->strong_id] = left;
   }
-  return dated(results_of(planned, counts, seconds_run(run), run.has_ended()));
+  return dated(results_of(planned, counts, seconds_run(run), run.has_ended(), /*is_final=*/false));
 }
 
 Json JobClient::show(const std::string& id) {

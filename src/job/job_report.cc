@@ -156,13 +156,14 @@ std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProg
 }
 
 /// Its `tallies` are empty if the run has no such points.
-SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds,
+SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds, bool is_final,
                             Tallies& tallies) {
   SplitProgress sum{.seconds = seconds};
   std::vector<SweepPoint> successors;
   for (size_t i = 0; i < run.points.size(); ++i) {
     if (!run.points[i].split) continue;
-    const RangeCount count = unlogged_count(progress, i);
+    RangeCount count = unlogged_count(progress, i);
+    if (count.hides_successor && !is_final) count.of_successor.reset();
     SplitTally& newest = sum.tallies.emplace_back();
     const auto take = [&](const std::string& strong_id, const std::optional<SplitTally>& counted) {
       SplitTally& split = tallies.points.at(strong_id).split;
@@ -300,7 +301,7 @@ RunResults RunResults::from(const JobResult& stored) {
           stored.own};
 }
 
-RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted) {
+RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted, bool is_final) {
   RunResults results{.tallies = run.earlier, .basis = run.basis};
   const std::vector<Tally> logged = counts.logged_tallies(run);
   for (size_t i = 0; i < logged.size(); ++i)
@@ -308,7 +309,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   const double led = counts.progress.led_seconds.value_or(seconds);
   const std::optional<RangeProgress> unlogged =
       count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
-  const SplitProgress split = add_estimates(run, counts.progress, led, results.tallies);
+  const SplitProgress split = add_estimates(run, counts.progress, led, is_final, results.tallies);
   for (const PlannedRun::Point& point : run.points) {
     if (!point.successor)
       results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);

@@ -54,7 +54,8 @@ struct RangeCount {
   std::optional<SplitTally> split;         ///< Of a point that is split, with its earlier runs.
   std::vector<uint64_t> failed_shots;      ///< Those of its first errors, as many as are wanted.
   std::optional<SplitTally> of_successor;  ///< See `PlannedRun::Point`. Earlier releases add only to `split`.
-  SG_FIELDS(tally, effort, failure, split, failed_shots, of_successor)
+  bool hides_successor = false;            ///< Until the result, since an earlier lead might yet drop it.
+  SG_FIELDS(tally, effort, failure, split, failed_shots, of_successor, hides_successor)
 };
 
 struct RangeResult {

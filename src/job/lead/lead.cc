@@ -16,8 +16,7 @@ void Lead::step(const GeneratorState& state) {
     setbacks_.on_failure(before, now);
   follow(state, now);
   const bool has_majority = roster_.has_quorum();
-  if (has_majority && runs_.size() == catalog_->stream_counts.size() &&
-      std::ranges::none_of(runs_, [this](const auto& run) { return leaves_to_earlier_lead(run.first); }))
+  if (has_majority && runs_.size() == catalog_->stream_counts.size())
     able_at_ = now;
   holds_ = now < able_at_ + LeadPolicy::kTimeout && !keeps_failing();
   for (auto& [tag, run] : runs_) {
@@ -25,7 +24,6 @@ void Lead::step(const GeneratorState& state) {
     if (counts) counted_at_.at(tag) = now;
     if (state.starts.contains(tag)) {
       run.note_time(now - state.starts.at(tag), has_majority && !is_count_due(tag) &&
-                                                    !leaves_to_earlier_lead(tag) &&
                                                     !roster_.ready_for(tag).empty());
     }
     if (!counts) continue;
@@ -50,13 +48,10 @@ bool Lead::majority_has_counts(RunTag run) const {
       [&](NodeId node) { return contacts_.at(node).briefing.has_taken(run, runs_.at(run).countings()); });
 }
 
-bool Lead::leaves_to_earlier_lead(RunTag run) const {
-  return roster_.may_earlier_method_prevail() && dealer_.splits().has_only_empty_successors(run);
-}
-
 void Lead::follow(const GeneratorState& state, Time now) {
   catalog_ = state.catalog;
   roster_.follow(catalog_, state.voters, state.majority_at, now);
+  dealer_.splits().expect_earlier_lead(roster_.may_earlier_method_prevail());
   errands_.follow(state.revision);
   std::erase_if(contacts_, [&](const auto& node) { return !roster_.members().contains(node.first); });
   for (const auto& [node, member] : roster_.members()) contacts_.try_emplace(node);
@@ -115,7 +110,7 @@ std::vector<RangeLease> Lead::deal(NodeId node) {
   for (const auto& [id, job] : catalog_->jobs) {
     const RunTag tag = job.current().tag;
     if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !is_count_due(tag) &&
-        !leaves_to_earlier_lead(tag) && !job.current().cancelling && report->runs.contains(tag) &&
+        !job.current().cancelling && report->runs.contains(tag) &&
         report->runs.at(tag).is_ready)
       taker.runs.insert(tag);
   }

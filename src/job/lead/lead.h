@@ -57,8 +57,6 @@ class Lead {
   /// As of the last step.
   bool is_count_due(RunTag run) const;
   bool majority_has_counts(RunTag run) const;
-  /// An earlier lead would leave successors out of the result, so none is begun while one could end the run.
-  bool leaves_to_earlier_lead(RunTag run) const;
   void visit_if_due(NodeId node, Duration every);
   void visit(NodeId node);
   std::vector<RangeLease> deal(NodeId node);

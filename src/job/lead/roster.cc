@@ -16,8 +16,6 @@ void Roster::follow(std::shared_ptr<const JobCatalog> catalog, std::vector<NodeI
   std::erase_if(present_, [&](const auto& node) {
     return !members_.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
   });
-  followed_at_ = now;
-  for (const NodeId node : members_ | std::views::keys) earlier_at_.try_emplace(node, now);
   majority_at_ = has_majority() ? now : std::max(majority_at_, majority_at);
   // One that it reaches, but that doesn't follow it, may belong to a majority that can't reach this lead.
   makes_do_ = now >= majority_at_ + LeadPolicy::kAwaitMajority &&
@@ -41,9 +39,7 @@ bool Roster::has_rival_minority() const {
 }
 
 bool Roster::may_earlier_method_prevail() const {
-  const auto may_be_earlier = [this](NodeId node) {
-    return earlier_at_.at(node) > followed_at_ - LeadPolicy::kAwaitMajority;
-  };
+  const auto may_be_earlier = [this](NodeId node) { return !upgraded_.contains(node); };
   const size_t earlier = std::ranges::count_if(members_ | std::views::keys, may_be_earlier);
   return earlier >= majority_of(members_.size());
 }
@@ -53,7 +49,8 @@ Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool acce
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
   const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
   on_linked(node);
-  earlier_at_[node] = report.split_method != kSplitMethod ? std::optional(now) : std::nullopt;
+  upgraded_.erase(node);
+  if (report.split_method == kSplitMethod) upgraded_.insert(node);
   if (accepted) present_[node].accepted_at = now;
   if (present_.contains(node)) present_.at(node).report = std::move(report);
   // A count starts again when its process does.

@@ -40,7 +40,6 @@ class Roster {
   /// Whether it has a majority, though those that are absent could make do.
   bool has_rival_minority() const;
   /// Whether generators of an earlier method of splitting may be a majority, and so end a run by themselves.
-  /// It waits only so long for those that are away.
   bool may_earlier_method_prevail() const;
   /// See `counting_members`.
   const std::map<NodeId, Member>& members() const { return members_; }
@@ -86,9 +85,7 @@ class Roster {
   std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
-  /// By member: when it last reported an earlier method, or was first listed. Nothing once it is upgraded.
-  std::map<NodeId, std::optional<Time>> earlier_at_;
-  Time followed_at_;
+  std::set<NodeId> upgraded_;  ///< Those whose last report had today's method of splitting.
   std::set<NodeId> unlinked_;
   std::vector<NodeId> voters_;
   Time majority_at_;

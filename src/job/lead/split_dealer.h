@@ -11,13 +11,14 @@ namespace seamgrid {
 /// is a `SplitPrefix`, so it depends on the seed alone. It has no clock or socket of its own.
 class SplitDealer {
  public:
+  /// An earlier lead leaves successors out of a result. While one `may_prevail`, those of new runs are hidden, and
+  /// earlier generators go on with the estimate that is shown. One that has been shown stays so.
+  void expect_earlier_lead(bool may_prevail);
   /// It takes only the points that are split.
   void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
   void remove_run(RunTag run);
 
   bool is_done(RunTag run) const;
-  /// Whether it has successors, and none of them has a run yet.
-  bool has_only_empty_successors(RunTag run) const;
   RangeCount count(RunTag run, uint32_t point) const;
   /// At the pace of the cores that it has now. Infinite while there is no telling.
   double seconds_left(RunTag run, uint32_t point) const;
@@ -54,10 +55,15 @@ class SplitDealer {
     std::optional<uint64_t> next_for(NodeId node) const;
   };
 
-  /// Gives the taker a run of that user, and returns its load. 0 if there is none.
-  double add_holding(const LeaseTaker& taker, const std::string& user, Time now);
+  using Points = std::map<PointKey, Point>;
 
-  std::map<PointKey, Point> points_;
+  /// Gives the taker a run of that user, and returns its load. 0 if there is none.
+  static double add_holding(Points& points, const LeaseTaker& taker, const std::string& user, Time now);
+  void show_successor(PointKey key);
+
+  Points points_;
+  Points by_earlier_method_;  ///< The outdated estimates of just those points whose successors are hidden.
+  bool expects_earlier_lead_ = false;
 };
 
 }  // namespace seamgrid
