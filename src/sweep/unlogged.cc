@@ -31,6 +31,20 @@ std::string progress_text(const SplitProgress& progress) {
 
 bool is_split(const PreparedEntry& prepared) { return prepared.entry.estimator == Estimator::kSplitting; }
 
+/// Leaves a stream only its share of the rule that lasts longest. Whichever rule ends the point, only its
+/// last stream then has more or fewer shots, and their noise has no holes.
+void pass_on_other_rules(StreamPlan& from, StreamPlan& to) {
+  const uint64_t kept = from.entry.stop_rules.max_shots.value();
+  SG_CHECK(from.other_rules.size() == to.other_rules.size());
+  for (size_t i = 0; i < from.other_rules.size(); ++i) {
+    std::optional<uint64_t>& shots = to.other_rules[i].max_shots;
+    if (!shots) continue;
+    *shots += from.other_rules[i].max_shots.value();
+    *shots -= std::min(*shots, kept);
+  }
+  from.other_rules.clear();
+}
+
 }  // namespace
 
 bool needs_log(const PreparedEntry& prepared) {
@@ -87,6 +101,12 @@ void deal_unlogged_shots(const std::vector<PreparedEntry>& logged, const RunIden
   std::map<std::string, Round> dealt;
   for (const PreparedEntry& entry : logged) {
     if (needs_log(entry)) dealt[entry.point.strong_id] = kUnbounded;
+  }
+  std::map<std::string, StreamPlan*> previous;
+  for (auto& [name, plan, strong_id] : plans) {
+    if (dealt[strong_id] == kUnbounded || !plan.entry.stop_rules.max_shots) continue;
+    if (StreamPlan* const before = std::exchange(previous[strong_id], &plan))
+      pass_on_other_rules(*before, plan);
   }
   const std::span streams = std::span(tallies.open_streams).last(plans.size());
   for (size_t i = 0; i < plans.size(); ++i) {
