@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import tempfile
 import tomllib
 import warnings
@@ -10,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
-from itertools import chain
+from itertools import chain, takewhile
 from operator import add
 from pathlib import Path
 from typing import Any, TypeVar
@@ -398,12 +399,21 @@ class Job:
         try:
             self._run("wait", print_progress=print_progress)
         except Error as error:
-            if "has failed: the point " not in str(error):
+            if not re.search(r"has failed: (in run \d+, )?the point ", str(error)):
+                raise
+            shown = json.loads(self._run("show", json=True))
+            failures = {each["run"]: each["failure"] for each in shown["failed_runs"]}
+            if (last := shown["run"]) not in failures:
                 raise
             with self._fetched() as out:
-                report = json.loads((out / "report.json").read_bytes())
-                if not _warns_instead(self._entries if report["run"] == 1 else [], out, report):
-                    raise
+                # A run's own failure takes the place of one that it has from those before it.
+                for run in takewhile(failures.__contains__, range(last, 0, -1)):
+                    if failures[run].startswith("in run "):
+                        continue
+                    file = out / f"report-{run}.json"
+                    report = json.loads((file if file.exists() else out / "report.json").read_bytes())
+                    if not _warns_instead(self._entries if run == 1 else [], out, report):
+                        raise Error(f"job {self.id} has failed: in run {run}, {failures[run]}") from None
         return self
 
     def stats(self) -> list[sinter.TaskStats]:
