@@ -121,7 +121,8 @@ struct SignOfMajority {
 /// The seven above are steps of this.
 struct JobChange {
   std::string id;
-  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams, RenewRunStreams, SignOfMajority> step;
+  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams, RenewRunStreams, SignOfMajority>
+      step;
   // The node that is asked fills these in, so they aren't sent.
   Caller caller;
   int64_t time_ms = 0;

@@ -66,13 +66,18 @@ void JobGenerator::on_node_news(const NodeNews& news) {
 void JobGenerator::on_load(const NodeLoad& load) {
   load_ = load;
   ++loads_;
+  for (const auto& [user, cores] : machine_.limit_streams(cores_left())) load_.users[user].cores += cores;
+  for (const auto& [user, cores] : machine_.limit_gaps(cores_left())) load_.users[user].cores += cores;
+}
+
+std::map<std::string, double> JobGenerator::cores_left() const {
   std::map<std::string, double> left;
   for (const auto& [user, share] : catalog_->users) {
-    const double decoding = load.users.contains(user) ? load.users.at(user).cores : 0;
+    const double taken = load_.users.contains(user) ? load_.users.at(user).cores : 0;
     if (share.cores != 0)
-      left[user] = std::max(share.cores - decoding, JobPolicy::kLeastShareOfGaps * share.cores);
+      left[user] = std::max(share.cores - taken, JobPolicy::kLeastShareOfCores * share.cores);
   }
-  for (const auto& [user, cores] : machine_.limit_gaps(left)) load_.users[user].cores += cores;
+  return left;
 }
 
 void JobGenerator::on_host_mail(ByteView mail) {

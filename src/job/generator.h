@@ -43,6 +43,8 @@ class JobGenerator {
 
   void on_node_news(const NodeNews& news);
   void on_load(const NodeLoad& load);
+  /// By user who has a limit: what the work in `load_` leaves of it.
+  std::map<std::string, double> cores_left() const;
   void on_host_mail(ByteView mail);
   void on_host_news(HostNews& news);
   void follow_runs();
@@ -70,7 +72,7 @@ class JobGenerator {
   // As its node has last told them.
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
   HostNews host_;       ///< Without its catalog.
-  NodeLoad load_;       ///< Its users' cores include those of their gaps.
+  NodeLoad load_;       ///< Its users' cores include the generator's for their streams.
   uint64_t loads_ = 0;  ///< How many have come.
   Time heard_node_at_;
   Time followed_at_ = Time::min();

@@ -36,8 +36,10 @@ class GeneratorMachine : public LeadMachine {
   virtual std::vector<RangeResult> take_results() = 0;
   /// Work on the ranges of any other run may be dropped.
   virtual void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) = 0;
-  /// Keeps the work on these users' streams' gaps within so many cores. Returns those that any user's lately
-  /// took.
+  /// As `UsersCores::limit`, for drawing and checking streams, and in the next for finding their gaps.
+  virtual std::map<std::string, double> limit_streams(const std::map<std::string, double>& /*cores*/) {
+    return {};
+  }
   virtual std::map<std::string, double> limit_gaps(const std::map<std::string, double>& /*cores*/) {
     return {};
   }

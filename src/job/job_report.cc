@@ -301,7 +301,8 @@ RunResults RunResults::from(const JobResult& stored) {
           stored.own};
 }
 
-RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted, bool is_final) {
+RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted,
+                      bool is_final) {
   RunResults results{.tallies = run.earlier, .basis = run.basis};
   const std::vector<Tally> logged = counts.logged_tallies(run);
   for (size_t i = 0; i < logged.size(); ++i)

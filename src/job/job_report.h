@@ -47,7 +47,9 @@ struct RunResults {
   static RunResults from(const JobResult& stored);
 };
 
-/// What a sweep would write, `seconds` after its clocks started. Hidden successors are only in one that `is_final`.
-RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted, bool is_final = true);
+/// What a sweep would write, `seconds` after its clocks started. Hidden successors are only in one that
+/// `is_final`.
+RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted,
+                      bool is_final = true);
 
 }  // namespace seamgrid

@@ -30,13 +30,14 @@ bool ends_a_long_window(const Windowing& windowing, Round shot_length, const Rou
 }
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps)
+                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps, CoreBudget* budget)
     : name_(std::move(name)),
       plan_(std::move(plan)),
       checked_plan_(plan_),
       origin_(origin),
       working_(&workers.of(plan_.entry)),
       finding_gaps_(gaps != nullptr ? &gaps->workers : &workers.of(plan_.entry)),
+      budget_(budget),
       gap_budget_(gaps != nullptr ? &gaps->budget : nullptr),
       gap_room_(gaps != nullptr ? &gaps->room : nullptr),
       bidding_(&workers.blocking) {
@@ -142,6 +143,8 @@ void JobStream::start(Time now, const RunClock& clock) {
   producer_ = std::move(ends_.producer);
   reader_->save_cursors_from([this] { return make_cursor(); });
   reader_->find_gaps_on(finding_gaps_, gap_budget_);
+  reader_->charge_to(budget_);
+  feeder_->keep_within(budget_);
   reader_->judge_only_if([this](const CorrectionBatch& batch) { return may_judge(batch); });
   reader_->set_stalled(!failure.empty());
   to_notify_ = &*reader_;

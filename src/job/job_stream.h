@@ -49,7 +49,7 @@ class JobStream {
 
   /// The workers must last until this is over.
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-            Open open, RunWorkers& workers, GapThreads* gaps = nullptr);
+            Open open, RunWorkers& workers, GapThreads* gaps = nullptr, CoreBudget* budget = nullptr);
   /// Waits for its tasks that are running, a bid among them.
   ~JobStream();
 
@@ -134,6 +134,7 @@ class JobStream {
   /// Its own ways to the shared threads, so that it can end its tasks, and then be freed.
   Workers working_;
   Workers finding_gaps_;
+  CoreBudget* const budget_;  ///< For all but its gaps.
   CoreBudget* const gap_budget_;
   GapRoom* const gap_room_;
   Workers bidding_;

@@ -7,6 +7,7 @@
 #include "job/lead/policy.h"
 #include "job/range_workers.h"
 #include "job/run_share.h"
+#include "job/streams_cpu.h"
 #include "system/asio_loop.h"
 #include "system/directory.h"
 #include "system/os_threads.h"
@@ -47,7 +48,11 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   std::vector<RangeResult> take_results() override { return ranges_.take_results(); }
   void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override { ranges_.keep_only(runs); }
   std::map<std::string, double> limit_gaps(const std::map<std::string, double>& cores) override {
-    return shared_threads_.gaps.limit(cores);
+    return shared_threads_.gaps.cores.limit(cores);
+  }
+  std::map<std::string, double> limit_streams(const std::map<std::string, double>& cores) override {
+    if (!cores.empty()) shared_threads_.streams_cores.charge_the_rest(streams_cpu_seconds());
+    return shared_threads_.streams_cores.limit(cores);
   }
   void limit_gaps_memory(const std::string& user, uint64_t bytes) override {
     shared_threads_.gaps.room_of(user).set_limit(bytes);

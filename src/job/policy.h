@@ -73,8 +73,9 @@ struct JobPolicy {
   static constexpr Duration kLeaseLifetime = Ms(5000);
   /// What a user or a point has had counts half after this.
   static constexpr Duration kShareHalfLife = Ms(2000);
-  /// Of their user's limit on cores, gaps get what decoding leaves, but no less than this.
-  static constexpr double kLeastShareOfGaps = 0.1;
+  /// Of their user's limit on cores, drawing and checking get what decoding leaves, and gaps the rest, but
+  /// each no less than this.
+  static constexpr double kLeastShareOfCores = 0.1;
 
   // The queue.
 

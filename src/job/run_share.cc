@@ -45,6 +45,7 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
   for (const NamedPlan& stream : run_->streams) {
     std::shared_ptr<GapThreads>& workers = gap_workers_[stream.name.user];
     if (stream.plan.entry.gaps) workers = threads.gaps.of(stream.name.user);
+    budgets_[stream.name.user] = &threads.streams_cores.of(stream.name.user);
   }
   stream_counts_.resize(run_->points.size());
   for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];
@@ -186,9 +187,10 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
     if (is_ending_) throw Error("its run has ended");
     return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits, load);
   };
+  const std::string& user = run_->streams[index].name.user;
   streams_[index] =
       std::make_shared<Held>(stream.name, std::move(plan), checkers_points_[run_->places[index].point],
-                             origin, open, workers_, gap_workers_.at(run_->streams[index].name.user).get());
+                             origin, open, workers_, gap_workers_.at(user).get(), budgets_.at(user));
   streams_[index]->id = stream.id;
   streams_[index]->baton = std::move(baton);
   set_leeways(Clock::now());

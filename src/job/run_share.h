@@ -87,6 +87,7 @@ class RunShare final : public Share {
   bool has_max_errors_ = false;  ///< In any stream's plan.
   RunWorkers& workers_;
   std::map<std::string, std::shared_ptr<GapThreads>> gap_workers_;  ///< By user. Null for one without gaps.
+  std::map<std::string, CoreBudget*> budgets_;                      ///< By user.
   std::atomic<bool> is_ending_ = false;
 
   mutable std::mutex mutex_;  ///< Guards all down to `is_hurrying_`.

@@ -17,6 +17,7 @@ struct SharedThreads {
   Workers ticks{"ticks", 2};
   Workers reference{"reference", 1, Workers::Priority::kLow};
   UsersGapThreads gaps;
+  UsersCores streams_cores;  ///< For drawing and checking.
 };
 
 }  // namespace seamgrid

@@ -16,15 +16,14 @@ void Lead::step(const GeneratorState& state) {
     setbacks_.on_failure(before, now);
   follow(state, now);
   const bool has_majority = roster_.has_quorum();
-  if (has_majority && runs_.size() == catalog_->stream_counts.size())
-    able_at_ = now;
+  if (has_majority && runs_.size() == catalog_->stream_counts.size()) able_at_ = now;
   holds_ = now < able_at_ + LeadPolicy::kTimeout && !keeps_failing();
   for (auto& [tag, run] : runs_) {
     const bool counts = is_count_due(tag) && majority_has_counts(tag);
     if (counts) counted_at_.at(tag) = now;
     if (state.starts.contains(tag)) {
-      run.note_time(now - state.starts.at(tag), has_majority && !is_count_due(tag) &&
-                                                    !roster_.ready_for(tag).empty());
+      run.note_time(now - state.starts.at(tag),
+                    has_majority && !is_count_due(tag) && !roster_.ready_for(tag).empty());
     }
     if (!counts) continue;
     run.count();
@@ -110,8 +109,7 @@ std::vector<RangeLease> Lead::deal(NodeId node) {
   for (const auto& [id, job] : catalog_->jobs) {
     const RunTag tag = job.current().tag;
     if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !is_count_due(tag) &&
-        !job.current().cancelling && report->runs.contains(tag) &&
-        report->runs.at(tag).is_ready)
+        !job.current().cancelling && report->runs.contains(tag) && report->runs.at(tag).is_ready)
       taker.runs.insert(tag);
   }
   std::map<std::string, uint32_t> weights;

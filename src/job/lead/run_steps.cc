@@ -232,7 +232,8 @@ void RunSteps::start_next(const JobCatalog& catalog) {
 }
 
 void RunSteps::give_sign_of_majority(const JobCatalog& catalog, Time now) {
-  if (catalog.jobs.empty() || now < signed_at_ + LeadPolicy::kSignEvery || !roster_.has_rival_minority()) return;
+  if (catalog.jobs.empty() || now < signed_at_ + LeadPolicy::kSignEvery || !roster_.has_rival_minority())
+    return;
   signed_at_ = now;
   errands_.start({Kind::kSign}, {JobChange{catalog.jobs.begin()->first, SignOfMajority{}}});
 }

@@ -11,8 +11,8 @@ namespace seamgrid {
 /// is a `SplitPrefix`, so it depends on the seed alone. It has no clock or socket of its own.
 class SplitDealer {
  public:
-  /// An earlier lead leaves successors out of a result. While one `may_prevail`, those of new runs are hidden, and
-  /// earlier generators go on with the estimate that is shown. One that has been shown stays so.
+  /// An earlier lead leaves successors out of a result. While one `may_prevail`, those of new runs are
+  /// hidden, and earlier generators go on with the estimate that is shown. One that has been shown stays so.
   void expect_earlier_lead(bool may_prevail);
   /// It takes only the points that are split.
   void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);

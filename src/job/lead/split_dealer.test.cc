@@ -97,7 +97,8 @@ TEST(SplitDealer, GoesOnWithBothMethodsAndHidesTheNewWhileAnEarlierLeadMayPrevai
     return dealer;
   };
   const auto runs_in = [](const RangeCount& count) {
-    return std::tuple(count.split.value().finished, count.of_successor.value().finished, count.hides_successor);
+    return std::tuple(count.split.value().finished, count.of_successor.value().finished,
+                      count.hides_successor);
   };
   SplitDealer dealer = new_dealer();
   for (const uint32_t method : {1U, 1U, kSplitMethod}) {

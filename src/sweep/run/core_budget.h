@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cmath>
 #include <mutex>
 #include <optional>
@@ -18,12 +19,16 @@ class CoreBudget {
   void set_cores(double cores);
   /// Takes that CPU time from the credit, and returns whether any is left.
   bool charge(double seconds, Time now = Clock::now());
+  /// It takes no lock.
+  bool is_limited() const { return !std::isinf(cores_.load()); }
+  /// Charges that, and returns how long it will then take to have credit again.
+  Duration wait_after(double seconds, Time now);
   /// All that has been charged.
   double cpu_seconds() const;
 
  private:
   mutable std::mutex mutex_;
-  double cores_ = INFINITY;
+  std::atomic<double> cores_ = INFINITY;
   double credit_ = 0;
   std::optional<Time> credited_at_;
   double cpu_seconds_ = 0;

@@ -95,7 +95,7 @@ Offers Feeder::offers(Time now) {
   for (; !owed_.empty() && owed_.front().first <= offers_.acknowledged; owed_.pop_front())
     offers_.last_ack_delay = owed_.front().second >= excused_at_ ? acks_.last_delay() : Duration();
   const Time owed = !owed_.empty() ? owed_.front().second : planned_ ? planned_for_ : Time::max();
-  if (owed == Time::max() || offers_.acknowledged < excused_until_) {
+  if (owed == Time::max() || offers_.acknowledged < excused_until_ || now < rests_until_) {
     excused_at_ = now;
     offers_.last_ack_delay = {};
   }
@@ -124,11 +124,23 @@ void Feeder::plan_next() {
   workers_.post_at(*due, [this, number = ++plan_number_] { make_next(number); });
 }
 
+bool Feeder::rests(Time now) {
+  if (!rests_until_) return false;
+  excused_at_ = now;
+  // The limit may have risen.
+  rests_until_ = std::min(*rests_until_, now + budget_->wait_after(0, now));
+  if (*rests_until_ <= now) rests_until_.reset();
+  return rests_until_.has_value();
+}
+
 void Feeder::make_next(uint64_t plan_number) try {
   std::unique_lock lock(mutex_);
   if (plan_number != plan_number_ || !planned_ || !offering()) return;
-  planned_ = false;
   const Time now = Clock::now();
+  if (rests(now))
+    return workers_.post_at(std::min(*rests_until_, now + kMostRetry),
+                            [this, plan_number] { make_next(plan_number); });
+  planned_ = false;
   const std::optional<Extent> extent = schedule_.claim(now, checker_.deliveries().delivered);
   const uint64_t place = extent ? made_.reserve() : 0;
   plan_next();
@@ -142,6 +154,10 @@ void Feeder::make_next(uint64_t plan_number) try {
   const double used = cpu.seconds();
   lock.lock();
   offers_.making_cpu_seconds += used;
+  if (budget_ != nullptr && (used > 0 || budget_->is_limited())) {
+    const Time end = Clock::now();
+    if (const Duration wait = budget_->wait_after(used, end); wait > Duration()) rests_until_ = end + wait;
+  }
   if (restarts != restarts_) return;
   if (plan_.entry.rate) making_delays_.add(Clock::now() - due);
   made_.fill(place, std::move(made));

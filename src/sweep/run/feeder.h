@@ -5,6 +5,7 @@
 #include "sweep/check/checker.h"
 #include "sweep/run/ack_timer.h"
 #include "sweep/run/batch_schedule.h"
+#include "sweep/run/core_budget.h"
 #include "sweep/run/in_order.h"
 #include "sweep/run/workers.h"
 
@@ -26,7 +27,7 @@ struct Offers {
   bool lacks_room = false;        ///< It is `ShotLacksRoom`.
   bool finished = false;          ///< Nothing more will be offered.
   /// When the first batch that isn't acknowledged fell due, or will. It is no earlier than the last time that
-  /// the stream started, was held, or waited for nodes that had refused it.
+  /// the stream started, was held, rested, or waited for nodes that had refused it.
   Time owed_from = Time::max();
   Duration last_ack_delay{};  ///< Of the batch before that one, unless it fell due before such a time.
 
@@ -41,6 +42,9 @@ class Feeder {
   /// All must outlive the tasks of `workers`.
   Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks, Workers& workers);
 
+  /// Call it before `start`. After each batch it then rests until `budget` has paid for all so far, so the
+  /// streams that share that take turns.
+  void keep_within(CoreBudget* budget) { budget_ = budget; }
   /// See `BatchSchedule::resume`.
   void resume(const Extent& last);
   void start(std::shared_ptr<Producer> producer);
@@ -69,6 +73,8 @@ class Feeder {
   // These need the lock.
   bool offering() const { return producer_ && offers_.obstacle.empty(); }
   void plan_next();
+  /// Whether the next batch waits for `budget_`.
+  bool rests(Time now);
   void offer_made();
   void read_producer();
   void count_refused(Round begin, Round end);
@@ -77,6 +83,7 @@ class Feeder {
   Checker& checker_;
   AckTimer& acks_;
   Workers& workers_;
+  CoreBudget* budget_ = nullptr;
 
   SpinFirstMutex mutex_;
   BatchSchedule schedule_;
@@ -88,6 +95,7 @@ class Feeder {
   uint64_t restarts_ = 0;
   bool planned_ = false;
   bool awaiting_retry_ = false;
+  std::optional<Time> rests_until_;
   Round refused_until_ = 0;
   Round refused_by_nodes_ = 0;
   // For `Offers::owed_from`.

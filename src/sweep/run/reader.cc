@@ -91,6 +91,7 @@ void Reader::read() try {
   const CpuSample cpu;
   for (Arrival& arrival : arrivals) arrival.findings = checker_.examine(arrival.batch, arrival.time);
   const double used = cpu.seconds();
+  if (budget_ != nullptr && used > 0) budget_->charge(used);
   lock.lock();
   cpu_seconds_ += used;
   if (!consumer_ || is_torn_) return;  // The checker may have been told to forget these rounds.

@@ -32,6 +32,8 @@ class Reader {
     gap_workers_ = &workers;
     gap_budget_ = budget;
   }
+  /// Call it before `start`. The other checks are charged to `budget`, but don't wait for it.
+  void charge_to(CoreBudget* budget) { budget_ = budget; }
   /// `may_judge` may have changed its mind. Never blocks.
   void reconsider() {
     if (waiting_since()) notify();
@@ -81,6 +83,7 @@ class Reader {
   Workers& workers_;
   Workers* gap_workers_ = &workers_;
   CoreBudget* gap_budget_ = nullptr;
+  CoreBudget* budget_ = nullptr;
   const std::function<void(const std::exception&)> on_error_;
   std::function<Cursor()> make_cursor_;
   std::function<bool(const CorrectionBatch&)> may_judge_;
