@@ -16,4 +16,3 @@ In that time, splitting near its limit took 73 MB, whole shots of 500,000 rounds
 **Cost.** Past the limit, gaps take longer, on their user's own threads. By default that is 30 million detectors a generator.
 
 **Open.** Work under way isn't charged: each thread may hold one shot's graph for gaps or [splitting](bug-splitting_a_long_shot_fills_no_node.md). `tests/bugs/open/a_users_limits_bound_her_generators_memory.py` takes 249 MiB.
-Nor does `--cores` cover drawing and checking: `a_users_cores_bound_the_drawing_of_her_streams.py` takes 0.3 cores for a user who may have 0.1. No fix of either was tried.

@@ -12,4 +12,4 @@ Only hiding the new runs from `job show` was rejected, since a timed job would s
 
 **Test:** `test_an_earlier_lead_drops_no_runs_that_were_shown` has both cases. That of a minority failed without this fix.
 
-**Cost:** Under the earlier lead, jobs with clocks were once seen to start 30 s late. A job that ends before most nodes are upgraded has only the earlier method's estimate. A dead node [delays it by 15 s](bug-a_job_ends_once_most_nodes_are_upgraded_though_one_is_dead.md), and leaves one case open.
+**Cost:** Under the earlier lead, jobs with clocks were once seen to start 30 s late. A job that ends before most nodes are upgraded has only the earlier method's estimate. A dead node [delays it by 15 s](bug-a_job_ends_once_most_nodes_are_upgraded_though_one_is_dead.md), and left one case open. [That one's fix](bug-a_returning_earlier_node_drops_no_runs_of_splitting.md) replaced this one.

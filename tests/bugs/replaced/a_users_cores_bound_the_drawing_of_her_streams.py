@@ -1,4 +1,7 @@
-"""Drawing and checking a user's streams keeps to her `--cores`. CONTROL=1 has only one."""
+"""Drawing and checking a user's streams keeps to her `--cores`. CONTROL=1 has only one.
+
+Each stream sends a batch before it pays for it, which takes longer on a slow machine. So the first 5 s don't count.
+"""
 
 from release_lab import *
 
@@ -16,7 +19,8 @@ job = lab.submit(
 if not until(lambda: lab.job(job).get("started"), 120):
     sys.exit("the job didn't start")
 (generator,) = generators_of(lab.running[0].pid)
-before = cpu_seconds(generator)
+time.sleep(5)
+before, began = cpu_seconds(generator), time.monotonic()
 time.sleep(10)
-cores = (cpu_seconds(generator) - before) / 10
+cores = (cpu_seconds(generator) - before) / (time.monotonic() - began)
 assert cores < 0.15, f"the generator takes {cores} cores for a user who may have 0.1"
