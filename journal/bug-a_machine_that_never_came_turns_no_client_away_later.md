@@ -13,4 +13,9 @@ those that never came, and those that 0.2.0 removed. So once the file had only h
 
 **Cost:** A drill that shows both signs, and starts while the live nodes are silent, joins them. Most of its nodes are then at their own addresses, which is the known open case.
 
-**Limit:** If the forgotten machine has the highest id, the node still needs the present file. Its refusal says so, and `a_last_machine_that_never_came_turns_no_client_away.py` in `tests/bugs/open` shows it.
+## If the forgotten machine had the highest id
+
+The node still turned clients away. Now it doesn't count as unknown a machine that it has itself seen as a member since it started, or in its saved catalog. A drill's new nodes were never members.
+Noting it among the catalog's former members wasn't chosen, since `recover` takes those for machines that have left. `a_last_machine_that_never_came_turns_no_client_away.py` is the test.
+
+**Limit:** A node that starts again with that file after the removal needs the present one, as its refusal says.
