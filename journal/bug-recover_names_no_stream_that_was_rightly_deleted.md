@@ -10,6 +10,9 @@ Three ways to tell a right deletion were weighed, and none was built, since each
 | The recovery heard most of the replicas | In a recovery most disks are old or empty, and vouch for nothing. |
 | The deletion came after the recovery | The catalog dates deletions only for 256 groups of names. |
 
+**Why no rule over what is stored can do it.** Take the script, but let node 1 be restored from before the deletion, resume the stream with node 2, and take more rounds, before it is wiped.
+Nodes 0 and 1 end as in the script. Node 2 has the same catalog and a longer stream, and no disk says how long the stream was when it was deleted: the catalog keeps only a sum. So whatever is silent in the script discards acknowledged rounds unnamed here.
+
 A sure sign would be each deleted stream's last length, kept for ever. The catalog's memory of deletions is bounded on purpose.
 
 **Test:** `tests/bugs/open/recover_names_no_stream_that_was_rightly_deleted.py`.

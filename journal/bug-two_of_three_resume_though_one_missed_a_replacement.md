@@ -22,4 +22,4 @@ Both now require that the absent node keeps its vote unless there is a spare, an
 **The same mistake elsewhere:** A learner that took 4 s to start, or whose etcd ended once, also blamed a silent voter. Of three voters it now removes one only after 20 s, or 4 s of failed starts (`MembershipRules.ASlowOrUnluckyFourth*`).
 
 **Still open:** A node that is frozen, and not off, loses its vote, since no etcd can start while a voter takes connections and never answers. So does one of five, to the sixth machine. It counts again once it has met a quorum.
-`tests/bugs/open/a_majority_resumes_though_one_lost_its_vote.py` shows the second.
+[No fix is complete](bug-a_majority_resumes_though_one_lost_its_vote.md).
