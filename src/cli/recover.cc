@@ -86,6 +86,11 @@ int recover(const Options& options) {
         "disks were copied. If it was, run this again with --gone {}.\n",
         fmt::join(report.unnamed, ", "), fmt::join(report.unnamed, " "));
   }
+  if (report.takes_in_added() || (!report.added.empty() && report.unnamed.empty())) {
+    fmt::print("These nodes came after the disks were copied: {}. {}\n", fmt::join(report.added, ", "),
+               report.takes_in_added() ? "They are to be added again."
+                                       : "Once all nodes serve, run `machine add` for each again.");
+  }
   std::fflush(stdout);
   if (!report.has_work()) {
     if (report.awaits_unnamed) throw Error("streams wait for node {}", fmt::join(report.unnamed, " or "));

@@ -108,19 +108,27 @@ Path Administration::renew_administrator(const Path& cluster_file) {
 }
 
 Administration Administration::for_recovery(const Path& cluster_file) {
-  Administration administrator(cluster_file);
-  const ClusterFile& cluster = administrator.cluster_;
-  const auto admitted_by = [&](const Administration& caller) {
-    const auto answers = caller.client_.ask_all<EtcdReport>(cluster.members(), EtcdReportRequest{}, 2s);
-    return std::ranges::count_if(answers, [](const auto& answer) { return answer.second.reply.has_value(); });
+  constexpr size_t kMostTries = 10;
+  Administration best(cluster_file);
+  const ClusterFile cluster = best.cluster_;
+  if (cluster.credentials.empty()) return best;
+  // An old disk would give its etcd's report even to a machine that it never knew.
+  const auto admissions_and_refusals = [&](const Administration& caller) {
+    const auto answers =
+        caller.client_.ask_all<NodeStatus>(cluster.members(), AskStatus{.only_own_streams = true}, 2s);
+    return std::pair(
+        std::ranges::count_if(answers, [](const auto& one) { return one.second.reply.has_value(); }),
+        std::ranges::count_if(answers, [](const auto& one) { return one.second.refused; }));
   };
-  const NodeId first = cluster.nodes.front().id;
-  if (cluster.credentials.empty() ||
-      access(CredentialFiles{cluster.credentials}.node(first).c_str(), R_OK) != 0)
-    return administrator;
-  Administration node(cluster_file, first);
-  const auto as_administrator = admitted_by(administrator);
-  return admitted_by(node) > as_administrator ? std::move(node) : std::move(administrator);
+  auto most = admissions_and_refusals(best);
+  for (const Member& member : cluster.nodes | std::views::take(kMostTries)) {
+    if (access(CredentialFiles{cluster.credentials}.node(member.id).c_str(), R_OK) != 0) continue;
+    Administration node(cluster_file, member.id);
+    const auto found = admissions_and_refusals(node);
+    if (found.first > most.first) std::tie(best, most) = std::pair(std::move(node), found);
+    if (most.first != 0 && most.second == 0) break;
+  }
+  return best;
 }
 
 ClusterStatus Administration::status() const {
@@ -202,10 +210,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   try {
     record_members(registered);
     spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
-    wait_for(fmt::format("node {} to start and catch up", member.id), [&] {
-      const ClusterStatus now = status();
-      return now.nodes.contains(member.id) && now.healthy(member.id);
-    });
+    wait_to_catch_up(member.id);
   } catch (const std::exception&) {
     if (before.members.contains(member.id) && !before.has_never_come(member.id)) throw;
     // It would count towards every majority. It holds no streams yet.
@@ -220,6 +225,21 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   if (moved.members.contains(*replaces) && !moved.has_never_come(*replaces))
     drain({.id = *replaces, .is_repeat = true});
   take_out(*replaces);
+}
+
+void Administration::wait_to_catch_up(NodeId id) const {
+  wait_for(fmt::format("node {} to start and catch up", id), [&] {
+    const ClusterStatus now = status();
+    return now.nodes.contains(id) && now.healthy(id);
+  });
+}
+
+void Administration::take_in(NodeId id) const {
+  if (!change(NoChange{}).members.contains(id)) {
+    register_in_turn(cluster_.node(id));
+    wait_to_catch_up(id);
+  }
+  move_streams(AdmitNode{id});
 }
 
 void Administration::drain_machine(NodeId id) const { drain({.id = id}); }

@@ -14,7 +14,7 @@ class Administration {
   static Path renew_administrator(const Path& cluster_file);
 
   /// Old and empty disks know no certificate that `renew_administrator` has issued since. So this speaks as
-  /// the file's first node, if that certificate is at hand and more nodes admit it.
+  /// one of the file's first nodes, if its certificate is at hand and more nodes admit it.
   static Administration for_recovery(const Path& cluster_file);
 
   const ClusterFile& cluster() const { return cluster_; }
@@ -30,6 +30,8 @@ class Administration {
   /// Registers a machine, waits for it to be started, and copies streams to it. It takes the place of
   /// `replaces`, which is then removed.
   void add_machine(const Member& member, std::optional<NodeId> replaces);
+  /// The same for a machine that runs, and is in the cluster file already.
+  void take_in(NodeId id) const;
   /// Returns once no stream is left on it.
   void drain_machine(NodeId id) const;
   /// Drains it first.
@@ -47,6 +49,7 @@ class Administration {
   Catalog register_in_turn(const Member& member) const;
   Administration(const Path& cluster_file, NodeId as_node);
 
+  void wait_to_catch_up(NodeId id) const;
   void drain(const DrainNode& command) const;
   void check_recovery_can_spare(NodeId id) const;
   /// Of a node that holds no streams.

@@ -477,6 +477,13 @@ RecoveryReport Recovery::examine() const {
     for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
       report.runs_left_out[job].merge(runs);
   }
+  for (const auto& [id, node] : unknown) {
+    // Beside a sound catalog there is no need to guess that a removed machine's id has been used again.
+    if (report.rebuilt ? report.rebuilt->catalog.members.contains(id)
+                       : node.reply && node.reply->node == id && !now.catalog.has_removed(id) &&
+                             may_be_later_than(now.catalog, id, *node.reply))
+      report.added.push_back(id);
+  }
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   note_given_up(now, report);
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
@@ -491,6 +498,8 @@ RecoveryReport Recovery::examine() const {
 void Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubts) const {
   if (report.rebuilt) rebuild_catalog(report);
   resume_streams(report, on_doubts);
+  if (!report.takes_in_added()) return;
+  for (const NodeId id : report.added) cluster_.take_in(id);
 }
 
 void Recovery::wait_for(std::string_view what, const ClusterStatus& last,

@@ -19,6 +19,9 @@ struct RecoveryReport {
   /// The absent that the cluster file doesn't name. Nothing tells whether the file is old, or the disks are.
   std::vector<NodeId> unnamed;
   bool awaits_unnamed = false;  ///< See `awaits_unnamed_machine`.
+  /// The machines that run, and were added after every disk was copied. They are given the streams, unless
+  /// some node is `absent`, and so may have later placements.
+  std::vector<NodeId> added;
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -32,7 +35,8 @@ struct RecoveryReport {
   /// See `rival_runs`. No recovery can keep them.
   RunsByJob runs_left_out;
 
-  bool has_work() const { return rebuilt || !in_doubt.empty() || !given_up.empty(); }
+  bool takes_in_added() const { return !added.empty() && absent.empty(); }
+  bool has_work() const { return rebuilt || takes_in_added() || !in_doubt.empty() || !given_up.empty(); }
 };
 
 /// `unknown` has the answers of the machines that only the cluster file names. Adds them to `status`, and
