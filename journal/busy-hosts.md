@@ -170,7 +170,7 @@ Seeds 0 to 9,999 of the simulator's `Stories` pass with both, at a6375cfc.
 
 ## The grey table at 80%
 
-It still has no verdict on quiet cores. `bench/grey_table.py` ran once on a host whose load was about 75, with one core for each machine, and every fifth stream of the night up to distance 27.
+It has no verdict at 80% on quiet cores, only [at a fixed scale](cost-of-fixes.md#jobs-beside-a-grey-machine). `bench/grey_table.py` ran once on a host whose load was about 75, with one core for each machine, and every fifth stream of the night up to distance 27.
 Four machines held a scale of 0.22, so the rows ran at 0.18. **It was stopped after seven, which all failed by lag.** The host's part in that is unknown: one row was latest before its fault began.
 
 | Fault | Streams over 50 ms | Gap of a move / of any delivery, ms | `status` named it after |

@@ -42,3 +42,18 @@ The first three runs were far slower, with their acknowledgements, which suggest
 
 In the two quiet turns the night's p99 is 2 to 3 ms later, and the nodes take 7% more CPU. The fixed build waited longer for the host's cores in both: 4 and 9 s, against 0.2 and 1.
 One stream's acknowledgements come about 0.6 ms later, and with `low_latency` so do its corrections.
+
+## Jobs beside a grey machine
+
+`bench/grey_table.py --scale 0.4` ran the night as a job on five machines of four cores each, with their disks in memory, on the same kind of host. c689fd7a and fcde703c took three turns.
+Every row with a fault held, but for one of fcde703c: with 60% of a machine's CPU, three streams passed 50 ms. [`status` named no healthy machine](bug-status_names_the_slow_machine.md).
+
+**A new cluster's first job stalls once, and longer than it did.** Three more turns, of c689fd7a and 79206436, ran two jobs with no fault.
+
+| Longest wait for any correction, ms | c689fd7a | Fixed |
+|---|---|---|
+| First job, all six turns | 56, 56, 68, 57, 68, 66 | 99, 104, 100, 88, 110, 88 |
+| Second job | 23, 25, 21 | 37, 33, 36 |
+
+So streams of the first job passed 50 ms in three of the release's six runs, and in all six with the fixes. The stall comes 4 s into the job, and now 7 s.
+We infer, and didn't prove, that it is the journal's reserve. That is allocated once, is now larger, and on a disk in memory must be zeroed.
