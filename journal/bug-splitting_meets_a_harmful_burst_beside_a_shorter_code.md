@@ -6,7 +6,7 @@
 
 **Cause.** [Bursts were ranked](bug-splitting_meets_one_harmful_burst_on_a_ring.md) by what they leave of a chain. The harmless ones leave eight links, and the harmful one nine. But a shot fails once its faults outweigh the rest of the chain. So the first need four more faults, and the second one.
 
-**Fix.** A burst's *margin* is the cost of a chain's other links less that of its own, for the chain where that is least. The search counts an own edge as negative, once. Every margin that it gives is that of a real chain. It is no exact search, since that would be a matching, and it visits a place at most 32 times.
+**Fix.** A burst's *margin* is the cost of a chain's other links less that of its own, for the chain where that is least. The search counts an own edge as negative, once. It is no exact search, since that would be a matching, and it visits a place at most 32 times.
 
 | Other option, weighed and not built | Why not |
 |---|---|
@@ -26,4 +26,4 @@
 
 Ranking bursts at all had doubled such a torus's time, and still does.
 
-**What remains.** Margins go by the noise, and not by a decoder's false weights or its guidance. See [what no method can promise](few-faults.md#what-no-method-can-promise).
+[A decoder's false weights](bug-splitting_meets_a_burst_on_links_that_are_trusted_too_much.md) came next.

@@ -18,4 +18,4 @@
 
 **Cost.** One search for each burst and observable, when a point is planned. Without a boundary it covers the whole component, for each of the burst's edges. That wasn't timed on a large torus. Noise without such bursts keeps its estimates.
 
-**What remains.** The costs go by the noise. A burst that only a decoder's false weights set apart is one of [the small sets that can be missed](few-faults.md#what-no-method-can-promise).
+[A decoder's false weights](bug-splitting_meets_a_burst_on_links_that_are_trusted_too_much.md) came later.

@@ -13,13 +13,8 @@ double weight_per_nat(const ShotEdge& edge) { return edge.weight / std::log1p(1 
 // A chain fails when its faults weigh more than its other links. Chernoff's bound on that has a factor for
 // each link, and the link gets the rate that would have this factor under a true weight.
 std::vector<Link> trusted_links(const ShotGraph& graph) {
-  std::vector<double> scales;
-  for (const ShotEdge& edge : graph.edges()) {
-    if (edge.weight != 0 && edge.rate > 0) scales.push_back(weight_per_nat(edge));
-  }
-  if (scales.empty()) return {};
-  const auto median = scales.begin() + std::ssize(scales) / 2;
-  std::ranges::nth_element(scales, median);
+  const std::optional<double> median = usual_weight_per_nat(graph);
+  if (!median) return {};
   std::vector<Link> links;
   for (const ShotEdge& edge : graph.edges()) {
     const double root_of_odds = std::exp(std::min(edge.weight / *median / 2, 100.0));
@@ -40,6 +35,17 @@ std::vector<const Link*> links_along(const Chain& chain, const std::vector<Way>&
 }
 
 }  // namespace
+
+std::optional<double> usual_weight_per_nat(const ShotGraph& graph) {
+  std::vector<double> scales;
+  for (const ShotEdge& edge : graph.edges()) {
+    if (edge.weight != 0 && edge.rate > 0) scales.push_back(weight_per_nat(edge));
+  }
+  if (scales.empty()) return std::nullopt;
+  const auto median = scales.begin() + std::ssize(scales) / 2;
+  std::ranges::nth_element(scales, median);
+  return *median;
+}
 
 FaultProcess failing_pairs(const FaultSpace& space, const FaultSizes& sizes, Judge& judge) {
   std::set<std::pair<uint32_t, uint32_t>> found;

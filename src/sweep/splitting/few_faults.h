@@ -7,6 +7,9 @@
 
 namespace seamgrid::splitting {
 
+/// The median, over the edges that have both, of the decoder's weight over the noise's logarithm of the odds.
+std::optional<double> usual_weight_per_nat(const ShotGraph& graph);
+
 /// The mechanisms of every two faults that make a shot fail, though neither is fatal. It decodes all pairs.
 FaultProcess failing_pairs(const FaultSpace& space, const FaultSizes& sizes, Judge& judge);
 

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "sweep/splitting/chain_map.h"
+#include "sweep/splitting/few_faults.h"
 #include "sweep/splitting/policy.h"
 
 namespace seamgrid::splitting {
@@ -34,20 +35,25 @@ class ChainSearch {
         around_(boundary_ + 1),
         usual_costs_(2 * around_.size(), INFINITY),
         records_(usual_costs_.size() + 4 * links_.size()) {
+    const std::optional<double> scale = usual_weight_per_nat(graph);
     for (size_t i = 0; i < links_.size(); ++i) {
       for (const uint32_t end : links_[i].ends) around_[end].push_back(i);
+      // A burst's own links count for what the decoder believes of them. The others need no more than that.
+      const Weight weight = graph.edges()[i].weight;
+      gains_.push_back(scale && weight != 0 ? link_cost(std::exp(-(weight / *scale))) : links_[i].cost);
+      links_[i].cost = std::min(links_[i].cost, gains_[i]);
     }
     walk({start(0, 2 * boundary_)}, {}, INFINITY, [](size_t) { return INFINITY; });
     for (const size_t place : visited_) usual_costs_[place] = records_[place].cost;
     usual_costs_[2 * boundary_] = 0;
   }
 
-  /// That of a real chain, though in a tangled burst it may miss the best.
+  /// In a tangled burst it may miss the best chain.
   double margin_of(const Burst& burst, const Judge& judge) {
     std::map<size_t, double> own;
     for (const size_t edge : burst.edges) {
       if (burst.rate > 0 && std::isfinite(map_.least_lengths()[links_[edge].ends[0]]))
-        own[edge] = std::min(links_[edge].cost, link_cost(burst.rate));
+        own[edge] = std::isfinite(gains_[edge]) ? gains_[edge] : link_cost(burst.rate);
     }
     double least = INFINITY;
     std::vector<Walk> starts;
@@ -103,7 +109,8 @@ class ChainSearch {
       for (const size_t edge : around_[here.place / 2]) {
         const Link& link = links_[edge];
         const size_t end = other_end(link.ends, here.place / 2);
-        Walk next = start(here.cost + link.cost, 2 * end + (here.place % 2 ^ link.observables));
+        const double cost = own.contains(edge) ? gains_[edge] : link.cost;
+        Walk next = start(here.cost + cost, 2 * end + (here.place % 2 ^ link.observables));
         const bool gains = own.contains(edge) && std::ranges::count(here.taken, edge) == 0;
         if (gains) {  // Such a walk can't turn back, so it must oust none that comes from the other side.
           next.cost = here.cost - own.at(edge);
@@ -123,6 +130,7 @@ class ChainSearch {
 
   ChainMap map_;
   std::vector<Link> links_;
+  std::vector<double> gains_;  ///< By link, if it is a burst's own.
   size_t boundary_;
   std::vector<std::vector<size_t>> around_;  ///< By detector.
   std::vector<double> usual_costs_;          ///< By place, from the boundary, with no burst.
