@@ -31,7 +31,7 @@ from seamgrid._curves import (
 from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
 from seamgrid._fits import Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
-from seamgrid._points import Interval, Point, is_numeric, sort_key, values_of
+from seamgrid._points import Interval, Point, is_numeric, sort_key, values_of, version_of
 from seamgrid._projection import interpolate, project
 
 Fit = TypeVar("Fit", Threshold, Suppression)
@@ -51,9 +51,11 @@ def _check_one_circuit_a_setting(points: Sequence[Point]) -> None:
                 f"{origins[0]} was decoded in two ways, as by two releases: run it again, or leave one out"
             )
         names = " and ".join(origins[:2])
+        compared = ". Or `collect` ran this rule in calls whose `decoders` began with different rules"
+        may_be_compared = version_of(group[0].decoder) and not group[0].is_a_sweeps
         raise Unsupported(
             f"{names} are different circuits with the same settings: give them `metadata` that differs, "
-            "or leave one out"
+            f"or leave one out{compared if may_be_compared else ''}"
         )
 
 
