@@ -94,7 +94,7 @@ void Kernel::start_batch(const kernel::Tables& tables, bool matches) {
     largest_batch_ = 0;
   }
   matches_ = matches;
-  discount_ = 0;
+  by_costs_ = false;
   prepare_half_pass_ = nullptr;
   kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;
@@ -102,7 +102,7 @@ void Kernel::start_batch(const kernel::Tables& tables, bool matches) {
 
 void Kernel::match_by_costs() {
   matches_ = true;
-  discount_ = kMinWeight;
+  by_costs_ = true;
 }
 
 bool Kernel::add_window(const Slab& window, RoundsView defects) {
@@ -150,7 +150,7 @@ Progress Kernel::advance() {
   const bool has_defects = state.parts[index_of(pass_.part)].defects.size != 0;
   if (has_defects && matches_) {
     if (!matcher_) matcher_ = std::make_unique<matching::OnKernel>();
-    if (!matcher_->run(state, pass_, discount_)) return Progress::kStuck;
+    if (!matcher_->run(state, pass_, by_costs_)) return Progress::kStuck;
     if (observer_) matcher_->set_cells();
   } else if (has_defects) {
     kernel::start_and_pair(state, pass_);

@@ -39,7 +39,7 @@ class Kernel final : public HalfPassRunner {
   void start_batch(const KernelModel& model);
   /// If it `matches`, its half-passes do so exactly (decode/matching/).
   void start_batch(const kernel::Tables& tables, bool matches);
-  /// Those of this batch match, and by true costs (decode/leaks.h).
+  /// Those of this batch match, and by costs (decode/leaks.h).
   void match_by_costs();
   /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its
   /// shot's end, for several whole shots. Returns false, and adds nothing, if the model lacks one of the
@@ -76,7 +76,7 @@ class Kernel final : public HalfPassRunner {
   std::unique_ptr<kernel::State> state_;
   std::unique_ptr<matching::OnKernel> matcher_;  ///< Null until a batch matches.
   bool matches_ = false;
-  Weight discount_ = 0;
+  bool by_costs_ = false;
   Observer observer_;
   std::function<void(kernel::State&)> prepare_;
   std::function<void(const HalfPass&)> prepare_half_pass_;

@@ -124,8 +124,9 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   const bool by_costs = is_leaked || matches_by_costs(model);
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
-      return guided_weight(graph, link, pass.guides, results, shifts, is_leaked || shifts_offers(model)) -
-             (by_costs ? kMinWeight : 0);
+      const int64_t weight =
+          guided_weight(graph, link, pass.guides, results, shifts, is_leaked || shifts_offers(model));
+      return by_costs && weight != 0 ? weight_by_costs(weight, takes_guided_shifts(pass.guides)) : weight;
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);

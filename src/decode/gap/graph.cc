@@ -6,6 +6,7 @@
 #include "base/disjoint_sets.h"
 #include "base/error.h"
 #include "decode/kernel/tables.h"
+#include "decode/leaks.h"
 #include "model/revised.h"
 
 namespace seamgrid {
@@ -79,6 +80,10 @@ class Builder {
     const Rival* rival;  ///< If set, it is this rival of the edge.
   };
 
+  Weight weighed(Weight weight, Part part) const {
+    return by_costs_ ? weight_by_costs(weight, takes_guided_shifts(guides_[index_of(part)])) : weight;
+  }
+
   /// Returns the first of them.
   uint32_t add_rows(uint32_t vertex, std::span<const Arc> arcs) {
     const uint32_t first = arcs.empty() ? 0 : rows_.size();
@@ -89,12 +94,12 @@ class Builder {
       const uint32_t slot = first * kLanes + i;
       rows_.back().ends[i % kLanes] = to;
       if (rival != nullptr) {
-        weights_[slot] = rival->weight - discount_;
+        weights_[slot] = weighed(rival->weight, edge.part);
         sets_[slot] = rival->observables;
         continue;
       }
       slots_[round][e][end] = slot;
-      weights_[slot] = kind(round).start_weight(e, guides_[index_of(edge.part)]) - discount_;
+      weights_[slot] = weighed(kind(round).start_weight(e, guides_[index_of(edge.part)]), edge.part);
       sets_[slot] = edge.observables;
     }
     return first;
@@ -167,7 +172,7 @@ class Builder {
         for (const Backer& backer : kind(at).backers_of(e)) {
           if (at + backer.round_offset == round &&
               (guides_[index_of(part)] & bit_of(own.edges[backer.edge].part)) != 0)
-            offer(backer.edge, slots_[at][e], backer.offer - discount_);
+            offer(backer.edge, slots_[at][e], weighed(backer.offer, part));
         }
       }
     }
@@ -293,7 +298,7 @@ class Builder {
   std::vector<std::vector<uint32_t>> vertex_of_;             ///< By round and detector.
   std::vector<std::vector<std::array<uint32_t, 2>>> slots_;  ///< By round, edge and end.
   std::vector<Row> rows_;
-  const Weight discount_ = matches_by_costs(graph_.kernel_model.model()) ? kMinWeight : 0;
+  const bool by_costs_ = matches_by_costs(model_);
   std::vector<Weight> weights_;  ///< By slot.
   std::vector<uint32_t> sets_;   ///< By slot, for `Model::observables`.
   std::vector<uint32_t> boundary_rows_;

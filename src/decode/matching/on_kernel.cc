@@ -3,15 +3,17 @@
 #include <cstring>
 
 #include "decode/kernel/steps.h"
+#include "decode/leaks.h"
 
 namespace seamgrid::matching {
 
 static_assert(kMaxWeight <= kHeaviest && kHeaviest < kernel::kNoEdge &&
               kBoundaryLane == kernel::kBoundaryLane);
 
-bool OnKernel::run(kernel::State& state, const HalfPass& pass, Weight discount) {
+bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs) {
   state_ = &state;
-  discount_ = discount;
+  by_costs_ = by_costs;
+  is_guided_ = takes_guided_shifts(pass.guides);
   kernel::start_weights(state, pass);
   is_outside_.assign(state.layers, 0);
   for (const auto [begin, end] : state.outside) std::fill_n(&is_outside_[begin], end - begin, 1);
@@ -21,7 +23,7 @@ bool OnKernel::run(kernel::State& state, const HalfPass& pass, Weight discount) 
   // They come in the user's order, which must break no tie.
   if (!std::ranges::is_sorted(defects_, {}, &Vertex::position))
     std::ranges::sort(defects_, {}, &Vertex::position);
-  const auto names = matcher_.match(*this, state.tables->instructions, defects_, discount != 0);
+  const auto names = matcher_.match(*this, state.tables->instructions, defects_, by_costs);
   if (!names) return false;
 
   uint32_t* const toggles = part.toggles.room(names->size());
@@ -62,8 +64,9 @@ void OnKernel::read(std::span<const uint32_t> positions, Row* rows) {
     rows[i].steps = tables.at<kernel::Shape>(columns.shape[i])->steps.data();
     std::memcpy(&rows[i].weights, weights + columns.weights[i], sizeof(kernel::Weights));
     rows[i].weights[kernel::kOwnLane] = kernel::kNoEdge;
-    if (discount_ == 0) continue;
-    for (uint8_t& weight : rows[i].weights) weight -= weight <= kHeaviest ? discount_ : 0;
+    if (!by_costs_) continue;
+    for (uint8_t& weight : rows[i].weights)
+      weight = weight <= kHeaviest ? weight_by_costs(weight, is_guided_) : weight;
   }
 }
 

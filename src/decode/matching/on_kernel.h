@@ -8,8 +8,8 @@ namespace seamgrid::matching {
 /// A half-pass that matches, on the kernel's batch and with the weights that its step `weigh` gives.
 class OnKernel final : Graph {
  public:
-  /// Replaces the part's result. Each edge weighs `discount` less. False if it fails.
-  bool run(kernel::State& state, const HalfPass& pass, Weight discount);
+  /// Replaces the part's result. It may take each edge's `weight_by_costs`. False if it fails.
+  bool run(kernel::State& state, const HalfPass& pass, bool by_costs);
   /// Gives the state's cells the reaches that `run` left.
   void set_cells() const;
 
@@ -19,7 +19,8 @@ class OnKernel final : Graph {
   void read(std::span<const uint32_t> positions, Row* rows) override;
 
   kernel::State* state_ = nullptr;
-  Weight discount_ = 0;
+  bool by_costs_ = false;
+  bool is_guided_ = false;
   Matcher matcher_;
   Bytes is_outside_;  ///< By layer.
   std::vector<Vertex> defects_;
