@@ -1203,3 +1203,52 @@ It also found [a removed mark](bug-a_rewritten_journal_resumes_after_a_power_los
 
 `night.toml` ran twice for 100 s at scale 0.1, on five nodes with TLS on one busy machine. In the second job two nodes were killed for 20 s, one of them losing its disk, and later all processes at once.
 Both jobs had the same counts at all 391 points: 299,191 shots and 14,658 errors. The kills lost no unsynced writes, and the full scale wasn't run.
+
+## The record at fcde703c
+
+By another model that wrote none of the code, on unchanged programs and four cores of a busy machine. It reviewed and extended the last record's harness. **It found no loss and no wrong answer.** Fixes followed it.
+
+**New in the method**
+- Wall clocks from 0.7 s to 8 years off, which step under load. etcd and the files' times kept the true clock.
+- Upgrades from c689fd7a among other faults, whole racks of 6 to 10 nodes, and relays.
+- Jobs of splitting, which must give a local sweep's estimates exactly, or within a third through an upgrade.
+- Power loss after which only a bare majority returns, a flipped last write, another cluster's disk, and clients in workers.
+
+Of 54 planted errors the checker saw 52, and missed two lost cursors. It lets gaps of NaN pass, and prints silences without judging them.
+
+| Run | Nodes, replicas, racks | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| b2 | 3, all | 22 | 34 | 15,359 | 45 | Held |
+| d1 | 3, all | 31 | 94 | 54,677 | 319 | Held |
+| f1 | 3, all | 27 | 39 | 29,724 | 87 | Held |
+| k1 | 9, 3, 3 | 17 | 50 | 31,403 | 114 | Held |
+| k2 | 10, 5, 5 | 42 | 41 | 38,424 | 92 | Held |
+| m1 | 3, all | 46 | 66 | 43,868 | 175 | Held |
+| n1 | 3, all | 31 | 53 | 48,206 | 122 | Held |
+| p2 | 3, all | 34 | 47 | 6,787 | 57 | Held |
+| p3 | 5, all | 14 | 44 | 4,495 | 51 | Held |
+| r9 | 5, all | 27 | 51 | 16,102 | 83 | Held |
+| u1 | 3, all | 24 | 54 | 25,576 | 108 | Held |
+| u2 | 5, 3 | 46 | 84 | 49,445 | 260 | Held |
+| u3 | 3, all | 21 | 61 | 39,162 | 103 | Held |
+| u4 | 6, 3, 3 | 21 | 33 | 24,854 | 59 | Held |
+| w1 | 3, all | 12 | 52 | 23,877 | 88 | Held |
+| w3 | 3, all | 29 | 0 | 0 | 0 | Held |
+| y1 | 3, all | 32 | 50 | 19,087 | 125 | Held |
+| y3 | 3, all | 10 | 31 | 13,443 | 44 | Held |
+
+Run w3 had only jobs. In all, 23 jobs, 19 extensions and 21 jobs of splitting had their undisturbed counts.
+
+| Other runs | Result |
+|---|---|
+| g5, c1b, c2, c3 (twice): long windows and grids, each round compared with `ShotDecoder`, over 7 million rounds | Held |
+| s1: four restores of all nodes. l1: four lasting faults | Held |
+| b1, w2, y2, c1c, g1 to g4, g6, a second w1, a first p2, and five short trials of grids | Held. The first p2 had two streams without a consumer. |
+| A first u1 | It flagged a random observable of two shots that a new client had written, which is a deliberate change. The checker now allows it. |
+| A first m1 | A node whose clock was over a day behind was shut out by 0.3.0's certificates. New ones pass. Upgrade runs now set clocks only ahead. |
+| p1, a first b2, a second u1, a first u2, c1, k0 and a first w1 | The harness's own mistakes: a wrong directory, an empty stream, an estimate without a rate, two SIGHUPs, an edit in mid-run, and libfaketime. |
+
+**The last record's stalls.** The forced grid's was starved cores: with no fault its seeds wait 14 to 22 s beside busy loops, and 0.1 s without.
+The program's was almost surely the harness: the same lane was silent for 103 s, and compiled programs for 78 of them.
+
+Not traced: a program without an update for 28 s in w1, and one refusal of a valid certificate in p3. Not reached: a single stream's bound, the bounds on undecoded bytes, and restores of only a majority.
