@@ -22,7 +22,10 @@ struct RangeLease {
   uint32_t split_size = 0;  ///< If not 0, it asks instead for the run of splitting whose number is `first`.
   uint32_t kept_failed_shots = 0;
   std::optional<double> split_cores;  ///< That all its user's runs of splitting may take on this machine.
-  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size, kept_failed_shots, split_cores)
+  /// That is her share beside other users, and so shrinks with the cores that are free.
+  bool is_share = false;
+  SG_FIELDS(run, point, first, shots, max_errors, urgent, split_size, kept_failed_shots, split_cores,
+            is_share)
 };
 
 /// What decoding some shots took and found, whether or not they came to count.

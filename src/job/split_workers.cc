@@ -33,6 +33,7 @@ void SplitWorkers::add(const LeasedWork& work) {
   const std::lock_guard lock(mutex_);
   User& user = users_[work.run->points.at(lease.point).user];
   user.budget.set_cores(*lease.split_cores);
+  user.is_share = lease.is_share;
   try {
     for (; user.threads < most_threads_ &&
            static_cast<double>(user.threads) < std::max(*lease.split_cores, 1.0);
@@ -91,11 +92,18 @@ void SplitWorkers::work(User& user, const std::stop_token& stop) {
 
 std::optional<RangeResult> SplitWorkers::run(User& user, const Task& task, const std::stop_token& stop) try {
   double noted = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+  Time noted_at = Clock::now();
   const auto gives_up = [&] {
-    for (; !stop.stop_requested() && !task.is_unwanted(); std::this_thread::sleep_for(CoreBudget::kRest)) {
-      const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
-      cpu_seconds_ += now - noted;
-      if (user.budget.charge(now - std::exchange(noted, now))) return false;
+    while (!stop.stop_requested() && !task.is_unwanted()) {
+      const double total = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+      const double used = total - std::exchange(noted, total);
+      const Time now = Clock::now();
+      const double passed =
+          to_seconds(std::min(now - std::exchange(noted_at, now), JobPolicy::kLongestCharge));
+      cpu_seconds_ += used;
+      if (user.budget.charge(user.is_share ? std::max(used, passed) : used, now)) return false;
+      std::this_thread::sleep_for(CoreBudget::kRest);
+      noted_at = Clock::now();
     }
     return true;
   };

@@ -47,6 +47,7 @@ class SplitWorkers {
     std::deque<std::shared_ptr<Task>> queue;
     size_t threads = 0;
     CoreBudget budget;
+    std::atomic<bool> is_share = false;  ///< Her runs then pay for waiting for a core too.
   };
 
   void drop_unwanted();

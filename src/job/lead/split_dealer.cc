@@ -171,6 +171,8 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
     --slices;
   }
 
+  double given = 0;
+  for (const auto& [user, account] : accounts) given += account.total();
   std::vector<RangeLease> leases;
   for (auto& [key, point] : points) {
     const Account& account = accounts.at(point.user);
@@ -182,7 +184,8 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
                         .point = key.second,
                         .first = number,
                         .split_size = point.prefix.tally().size,
-                        .split_cores = account.splitting});
+                        .split_cores = account.splitting,
+                        .is_share = account.total() < account.limit && account.total() < given});
     }
   }
   for (const std::string& user : counting) {

@@ -71,6 +71,16 @@ TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
   }
 }
 
+TEST(SplitDealer, TellsAShareBesideOthersFromALimit) {
+  const auto is_share = [](const std::set<std::string>& counting, double limit) {
+    LeaseTaker taker{1, 2, {kRun}, {{"ada", limit}}};
+    return dealer_of(0).deal(taker, {{"bob", 9}}, Time(), counting).at(0).is_share;
+  };
+  EXPECT_TRUE(is_share({"bob"}, 8));
+  EXPECT_FALSE(is_share({"bob"}, 0.1));
+  EXPECT_FALSE(is_share({"ada"}, 8));
+}
+
 TEST(SplitDealer, KeepsTheRunsOfAnEarlierMethodApart) {
   SplitDealer dealer;
   dealer.add_run(kRun, {{.user = "ada", .split = SplitPrefix({}, 0), .successor = SweepPoint()}});
