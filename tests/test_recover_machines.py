@@ -317,3 +317,25 @@ def test_gone_gives_the_place_to_the_new_machine_whether_or_not_the_old_disks_re
     cluster.run("recover", "--yes", "--gone", 0)
     assert [node["id"] for node in cluster.status()["nodes"]] == [1, 2, 3, 4, 5]
     check(cluster, "stream", 1)
+
+
+def test_gone_revokes_the_certificate_that_a_restore_brought_back(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(4, "--tls")
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    cluster.up()
+    removed = Path(shutil.copy(cluster.directory / "credentials/node3.pem", tmp_path))
+    cluster.kill(3)
+    cluster.run("machine", "remove", 3)
+    cluster.down()
+    put_back(cluster, 0, backup)
+    for node in (1, 2):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1, 2)
+    cluster.run("recover", "--yes", "--gone", 3)
+    address = cluster.node(0)["address"]
+    assert not answers(address, 1, removed)
+    assert not answers(address, 2, removed)
+    assert answers(address, 2, cluster.directory / "credentials/node1.pem")

@@ -36,6 +36,8 @@ class Administration {
   void drain_machine(NodeId id) const;
   /// Drains it first.
   void remove_machine(NodeId id);
+  /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
+  void see_off(NodeId id) const;
 
   /// For orders that aren't changes to the catalog.
   const ControlClient& client() const { return client_; }
@@ -57,8 +59,6 @@ class Administration {
   void move_streams(std::variant<AdmitNode, DrainNode> cause) const;
   void wait_to_leave_etcd(NodeId id) const;
   std::set<std::string> serials_of_node(NodeId id, const Catalog& catalog) const;
-  /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
-  void see_off(NodeId id) const;
   /// Writes the present members into the cluster file. It asks those of `known` who they are.
   void record_members(const Catalog& known);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -79,6 +80,17 @@ bool has_forgotten_something(const ClusterStatus& status) {
   return std::ranges::any_of(status.nodes | std::views::keys, [&](NodeId id) {
     return status.has_forgotten_stream_of(id) || status.has_forgotten_job_of(id);
   });
+}
+
+/// A node's saved catalog may be behind its journal. It says so only once a rebuilt one is behind too.
+bool has_missed_a_move(const ClusterStatus& status) {
+  const auto is_listed_otherwise = [&](const StreamRecord& stream) {
+    const StreamRecord* const listed = status.catalog.stream(stream.id);
+    return listed != nullptr && listed->token == stream.token && listed->placement != stream.placement;
+  };
+  return count_nodes(status, [&](const NodeStatus& node) {
+           return std::ranges::any_of(node.report.unlisted_streams, is_listed_otherwise);
+         }) != 0;
 }
 
 /// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for
@@ -467,7 +479,8 @@ RecoveryReport Recovery::examine() const {
   RecoveryReport report;
   const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
-  if (!catalog_is_sound(now) || std::ranges::any_of(gone_, is_member) || has_forgotten_something(now) ||
+  std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);
+  if (!catalog_is_sound(now) || !report.left.empty() || has_forgotten_something(now) ||
       has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
     report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now), gone_);
   for (const auto& [id, node] : now.nodes) {
@@ -497,7 +510,16 @@ RecoveryReport Recovery::examine() const {
 
 void Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubts) const {
   if (report.rebuilt) rebuild_catalog(report);
-  resume_streams(report, on_doubts);
+  if (!resume_streams(report, on_doubts, /*may_give_up=*/report.rebuilt.has_value())) {
+    spdlog::info("a journal has moves that its node's copy lacked, so the catalog is rebuilt once more");
+    ClusterStatus now = status();
+    report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now), gone_);
+    rebuild_catalog(report);
+    resume_streams(report, on_doubts, /*may_give_up=*/false);
+  }
+  if (!cluster_.cluster().credentials.empty()) {
+    for (const NodeId id : report.left) cluster_.see_off(id);
+  }
   if (!report.takes_in_added()) return;
   for (const NodeId id : report.added) cluster_.take_in(id);
 }
@@ -530,7 +552,8 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
                               RebuildCatalog{base, rebuilt.catalog, kProgramVersion}, kRequestTimeout);
 }
 
-void Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const {
+bool Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts,
+                              bool may_give_up) const {
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
   ClusterStatus now;
@@ -548,6 +571,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
         })) {
       return false;
     }
+    if (may_give_up && has_missed_a_move(now)) return true;
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
     std::set<StreamId> waiting = doubts;
     for (const auto& [node, stream] : awaited_nodes(now)) {
@@ -583,6 +607,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     }
     return false;
   });
+  return !may_give_up || !has_missed_a_move(now);
 }
 
 }  // namespace seamgrid

@@ -22,6 +22,7 @@ struct RecoveryReport {
   /// The machines that run, and were added after every disk was copied. They are given the streams, unless
   /// some node is `absent`, and so may have later placements.
   std::vector<NodeId> added;
+  std::vector<NodeId> left;  ///< The members that are `gone`. Their certificates are revoked in the end.
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -89,7 +90,8 @@ class Recovery {
   /// Like `Administration::wait_for`, but a timeout says what `last`, as `done` left it, shows to be amiss.
   void wait_for(std::string_view what, const ClusterStatus& last, const std::function<bool()>& done) const;
   void rebuild_catalog(RecoveryReport& report) const;
-  void resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const;
+  /// False if it `may_give_up`, and some journal has a move that the rebuilt catalog lacks.
+  bool resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts, bool may_give_up) const;
 
   const Administration& cluster_;
   const std::set<NodeId> gone_;
