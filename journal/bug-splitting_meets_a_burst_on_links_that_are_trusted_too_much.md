@@ -14,4 +14,4 @@
 
 With noise of 3e-3, planning that point took over 100 s, where some seeds had a wrong rate in 20 s. The harmless bursts are then a rare class that can't fail by itself, so its scouts are heated until each shot has all of them. By reading, that needs no harmful burst.
 
-**What remains.** [Guidance](few-faults.md#what-no-method-can-promise) isn't in the margin.
+[Guidance](bug-splitting_meets_a_burst_that_misleads_by_guidance.md) came next.

@@ -25,22 +25,25 @@ struct Burst {
   double margin = INFINITY;
 };
 
+/// By an edge of some burst: the edges that it backs, and the weights that it offers them.
+using Offers = std::map<size_t, std::vector<std::pair<size_t, Weight>>>;
+
 /// Finds chains of one observable. A place is twice a detector, plus 1 if the way to it flips the observable.
 class ChainSearch {
  public:
   ChainSearch(const ShotGraph& graph, uint32_t observable)
       : map_(graph, observable),
+        scale_(usual_weight_per_nat(graph)),
         links_(map_.links_at(1)),
         boundary_(graph.boundary()),
         around_(boundary_ + 1),
         usual_costs_(2 * around_.size(), INFINITY),
         records_(usual_costs_.size() + 4 * links_.size()) {
-    const std::optional<double> scale = usual_weight_per_nat(graph);
     for (size_t i = 0; i < links_.size(); ++i) {
       for (const uint32_t end : links_[i].ends) around_[end].push_back(i);
       // A burst's own links count for what the decoder believes of them. The others need no more than that.
       const Weight weight = graph.edges()[i].weight;
-      gains_.push_back(scale && weight != 0 ? link_cost(std::exp(-(weight / *scale))) : links_[i].cost);
+      gains_.push_back(weight != 0 ? believed_cost(weight, i) : links_[i].cost);
       links_[i].cost = std::min(links_[i].cost, gains_[i]);
     }
     walk({start(0, 2 * boundary_)}, {}, INFINITY, [](size_t) { return INFINITY; });
@@ -49,11 +52,19 @@ class ChainSearch {
   }
 
   /// In a tangled burst it may miss the best chain.
-  double margin_of(const Burst& burst, const Judge& judge) {
-    std::map<size_t, double> own;
+  double margin_of(const Burst& burst, const Offers& offers, const Judge& judge) {
+    if (!(burst.rate > 0)) return INFINITY;
+    std::map<size_t, double> own;  // Their gains. A link that it only makes cheaper has one below 0.
+    const auto add = [&](size_t edge, double gain) {
+      if (std::isinf(map_.least_lengths()[links_[edge].ends[0]])) return;
+      double& most = own.try_emplace(edge, gain).first->second;
+      most = std::max(most, gain);
+    };
     for (const size_t edge : burst.edges) {
-      if (burst.rate > 0 && std::isfinite(map_.least_lengths()[links_[edge].ends[0]]))
-        own[edge] = std::isfinite(gains_[edge]) ? gains_[edge] : link_cost(burst.rate);
+      add(edge, std::isfinite(gains_[edge]) ? gains_[edge] : link_cost(burst.rate));
+      for (const auto& [backed, offer] : offers.at(edge)) {
+        if (const double cost = believed_cost(offer, backed); cost < links_[backed].cost) add(backed, -cost);
+      }
     }
     double least = INFINITY;
     std::vector<Walk> starts;
@@ -64,7 +75,8 @@ class ChainSearch {
       }
       const size_t first = 2 * size_t{links_[edge].ends[0]};
       if (std::isfinite(usual_costs_[first] + usual_costs_[first + 1])) continue;
-      // Without a boundary, a chain is a loop.
+      // Without a boundary, a chain is a loop. Guided links are many, so they only start the first search.
+      if (gain < 0 && std::isfinite(least)) continue;
       least = walk({start(0, first)}, own, least,
                    [&](size_t place) { return place == first + 1 ? 0 : INFINITY; });
     }
@@ -88,6 +100,10 @@ class ChainSearch {
     int visits = 0;
   };
 
+  double believed_cost(Weight weight, size_t edge) const {
+    return scale_ ? link_cost(std::exp(-(weight / *scale_))) : links_[edge].cost;
+  }
+
   static Walk start(double cost, size_t place) { return {cost, place, place}; }
 
   /// Returns `least`, or the cost of a cheaper walk with its `rest`. It gains from each `own` edge once, and
@@ -97,7 +113,7 @@ class ChainSearch {
     for (const size_t record : visited_) records_[record] = {};
     visited_.clear();
     double most_gain = 0;
-    for (const auto& [edge, gain] : own) most_gain += gain;
+    for (const auto& [edge, gain] : own) most_gain += std::max(gain, 0.0);
     std::priority_queue<Walk> nearest(starts.begin(), starts.end());
     while (!nearest.empty() && nearest.top().cost < least + most_gain) {
       const Walk here = nearest.top();
@@ -129,6 +145,7 @@ class ChainSearch {
   }
 
   ChainMap map_;
+  std::optional<double> scale_;
   std::vector<Link> links_;
   std::vector<double> gains_;  ///< By link, if it is a burst's own.
   size_t boundary_;
@@ -178,11 +195,23 @@ void rank(std::span<Burst> bursts) {
 void set_harmful_bursts_apart(const ShotGraph& graph, Judge& judge, FaultSizes& sizes) {
   auto by_size = large_bursts(graph.space(), judge, sizes);
   if (by_size.empty()) return;
+  Offers offers;
+  for (const auto& [size, bursts] : by_size) {
+    for (const Burst& burst : bursts) {
+      for (const size_t edge : burst.edges) offers.try_emplace(edge);
+    }
+  }
+  if (graph.space().is_guided) {
+    graph.for_each_backer([&](size_t edge, size_t backer, Weight offer) {
+      if (const auto found = offers.find(backer); found != offers.end())
+        found->second.emplace_back(edge, offer);
+    });
+  }
   for (uint32_t observable = 0; observable < graph.space().device.model.observable_count(); ++observable) {
     ChainSearch search(graph, observable);
     for (auto& [size, bursts] : by_size) {
       for (Burst& burst : bursts) {
-        burst.margin = std::min(burst.margin, search.margin_of(burst, judge));
+        burst.margin = std::min(burst.margin, search.margin_of(burst, offers, judge));
       }
     }
   }
