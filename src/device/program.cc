@@ -16,9 +16,17 @@ using device::ProgramInterpreter;
 
 std::shared_ptr<const CompiledProgram> compile(std::span<const Block> blocks,
                                                const ErrorModelOf& error_model_of) {
+  const auto cut = [&](device::Cuts where) {
+    return std::make_shared<const CompiledProgram>(device::compile_cover(blocks, where, error_model_of));
+  };
   try {
-    return std::make_shared<const CompiledProgram>(device::compile_cover(blocks, error_model_of));
+    return cut(device::Cuts::kAfterMeasurements);
   } catch (const Error& error) {
+    // Longer rounds come only where they are needed, so that stored programs keep their models.
+    try {
+      if (device::depends_on_cuts(blocks)) return cut(device::Cuts::kAfterRepeats);
+    } catch (const Error&) {  // The first error is the one to mend.
+    }
     throw Error("the program: {}", error.what());
   }
 }

@@ -16,8 +16,9 @@ constexpr size_t kTimeAxis = kMaxAxes - 1;
 /// Stim takes about a minute for so many.
 constexpr uint64_t kMaxCoverDetectors = 1 << 20;
 constexpr uint32_t kMaxBackerReach = 8;
+constexpr uint32_t kWiderMargin = 2;
 
-Cover parse_blocks(std::span<const Block> blocks) {
+Cover parse_blocks(std::span<const Block> blocks, Cuts where) {
   if (blocks.empty() || blocks.size() > kMaxBlocks)
     throw Error("it has {} blocks, but needs 1 to {}", blocks.size(), kMaxBlocks);
   Cover cover;
@@ -25,7 +26,7 @@ Cover parse_blocks(std::span<const Block> blocks) {
   for (const Block& block : blocks) {
     if (std::ranges::count(names, block.name) != 0) throw Error("two blocks are named \"{}\"", block.name);
     names.push_back(block.name);
-    cover.blocks.push_back(std::make_shared<ParsedBlock>(block.name, block.circuit));
+    cover.blocks.push_back(std::make_shared<ParsedBlock>(block.name, block.circuit, where));
     cover.qubits = std::max(cover.qubits, cover.blocks.back()->circuit.qubits);
   }
   for (const Block& block : blocks) {
@@ -40,14 +41,15 @@ Cover parse_blocks(std::span<const Block> blocks) {
   return cover;
 }
 
-/// Plans the shots for the blocks' present cuts.
-void lay_out(Cover& cover, uint32_t backer_reach) {
+/// Plans the shots for the blocks' present cuts. A round's graph may depend on `margin` more rounds each way.
+void lay_out(Cover& cover, uint32_t backer_reach, uint32_t margin) {
   cover.order.rounds.clear();
   for (const auto& block : cover.blocks) cover.order.rounds.push_back(block->cuts.size() - 1);
   cover.order.check();
   // A kind of round names edges of its backers' rounds, whose numbers depend on the rounds beside those.
   const uint32_t gap = SteeringCode::neighbours_before(backer_reach);
-  cover.reach = {gap + backer_reach + 1, SteeringCode::neighbours_after(backer_reach) + backer_reach + 1};
+  cover.reach = {gap + backer_reach + 1 + margin,
+                 SteeringCode::neighbours_after(backer_reach) + backer_reach + 1 + margin};
   cover.shots.clear();
   cover.layers = {.starts = {0}, .time_axis = kTimeAxis};
   for (BlockPath& path : plan_cover(cover.order, cover.reach)) {
@@ -110,6 +112,28 @@ std::vector<uint32_t> find_twins(const Cover& cover) {
   return twins;
 }
 
+CompiledCover compile_with_margin(std::span<const Block> blocks, Cuts where, uint32_t margin,
+                                  const ErrorModelOf& error_model_of) {
+  Cover cover = parse_blocks(blocks, where);
+  // Most programs take one turn. Each other leaves fewer rounds, or a longer reach, or adds the twins. Those
+  // come only where they are needed, so that stored programs keep their models.
+  bool has_twins = false;
+  for (uint32_t backer_reach = 1; backer_reach <= kMaxBackerReach;) {
+    lay_out(cover, backer_reach, margin);
+    CoverErrors errors = find_errors(cover, error_model_of);
+    if (join_skipped_rounds(cover, errors.graph)) continue;
+    if (has_twins) cover.twins = find_twins(cover);
+    Kinds kinds =
+        find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent, cover.twins);
+    if (std::exchange(backer_reach, kinds.traits.backer_reach) < kinds.traits.backer_reach) continue;
+    cover.is_split = kinds.is_split;
+    Model model = model_of(cover, std::move(kinds));
+    if (!std::exchange(has_twins, true) && cover.find_bad_join(model)) continue;
+    return {std::move(cover), std::move(errors), std::move(model)};
+  }
+  throw Error("the pieces of an error lie over {} rounds apart, the limit", kMaxBackerReach);
+}
+
 }  // namespace
 
 Model model_of(const Cover& cover, Kinds kinds) {
@@ -130,13 +154,25 @@ Model model_of(const Cover& cover, Kinds kinds) {
   return Model::trusted(store_model(parts));
 }
 
-ParsedBlock::ParsedBlock(const std::string& name, std::string_view text)
+ParsedBlock::ParsedBlock(const std::string& name, std::string_view text, Cuts where)
     : circuit(circuit::parse_circuit(text, fmt::format("block \"{}\"", name))), text_for_stim(text) {
   unrolled.add(circuit.instructions);
   uint32_t detectors = 0;
   bool starts_round = true;
+  std::set<std::pair<const circuit::Gate*, std::vector<uint32_t>>> measured;
+  const auto is_repeat = [&](const circuit::Instruction& measurement) {
+    if (measurement.gate->sort == Sort::kHeraldedNoise || measurement.gate->sort == Sort::kPad) return false;
+    std::vector<uint32_t> qubits;
+    qubits.reserve(measurement.targets.size());
+    for (const circuit::Target& target : measurement.targets)
+      qubits.push_back(4 * target.index + target.pauli);
+    if (measured.emplace(measurement.gate, qubits).second) return false;
+    measured = {{measurement.gate, qubits}};
+    return true;
+  };
   for (const circuit::Instruction* instruction : unrolled.instructions()) {
-    starts_round |= instruction->counts.measurements != 0;
+    if (instruction->counts.measurements != 0)
+      starts_round |= where == Cuts::kAfterMeasurements || is_repeat(*instruction);
     if (instruction->gate->sort == Sort::kObservable) text_for_stim[instruction->offset] = '#';
     if (instruction->gate->sort != Sort::kDetector) continue;
     if (std::exchange(starts_round, false)) cuts.push_back(detectors);
@@ -215,25 +251,23 @@ CoverErrors find_errors(const Cover& cover, const ErrorModelOf& error_model_of) 
   return {std::move(all), std::move(graph)};
 }
 
-CompiledCover compile_cover(std::span<const Block> blocks, const ErrorModelOf& error_model_of) {
-  Cover cover = parse_blocks(blocks);
-  // Most programs take one turn. Each other leaves fewer rounds, or a longer reach, or adds the twins. Those
-  // come only where they are needed, so that stored programs keep their models.
-  bool has_twins = false;
-  for (uint32_t backer_reach = 1; backer_reach <= kMaxBackerReach;) {
-    lay_out(cover, backer_reach);
-    CoverErrors errors = find_errors(cover, error_model_of);
-    if (join_skipped_rounds(cover, errors.graph)) continue;
-    if (has_twins) cover.twins = find_twins(cover);
-    Kinds kinds =
-        find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent, cover.twins);
-    if (std::exchange(backer_reach, kinds.traits.backer_reach) < kinds.traits.backer_reach) continue;
-    cover.is_split = kinds.is_split;
-    Model model = model_of(cover, std::move(kinds));
-    if (!std::exchange(has_twins, true) && cover.find_bad_join(model)) continue;
-    return {std::move(cover), std::move(errors), std::move(model)};
+bool depends_on_cuts(std::span<const Block> blocks) {
+  return std::ranges::any_of(blocks, [](const Block& block) {
+    return ParsedBlock(block.name, block.circuit).cuts !=
+           ParsedBlock(block.name, block.circuit, Cuts::kAfterRepeats).cuts;
+  });
+}
+
+CompiledCover compile_cover(std::span<const Block> blocks, Cuts where, const ErrorModelOf& error_model_of) {
+  CompiledCover usual = compile_with_margin(blocks, where, 0, error_model_of);
+  if (!usual.cover.find_bad_join(usual.model)) return usual;
+  // How Stim splits an error can depend on rounds that the error doesn't touch.
+  try {
+    CompiledCover wider = compile_with_margin(blocks, where, kWiderMargin, error_model_of);
+    if (!wider.cover.find_bad_join(wider.model)) return wider;
+  } catch (const Error&) {  // Not the limit that this passed, but the bad join is the one to mend.
   }
-  throw Error("the pieces of an error lie over {} rounds apart, the limit", kMaxBackerReach);
+  return usual;
 }
 
 }  // namespace seamgrid::device

@@ -7,9 +7,15 @@
 
 namespace seamgrid::device {
 
+/// Where a block's rounds start, before any are joined.
+enum class Cuts {
+  kAfterMeasurements,  ///< At each detector that follows one.
+  kAfterRepeats,       ///< Only if that one has come before in the round, and is no herald.
+};
+
 struct ParsedBlock {
   /// Throws `Error`, naming the block and the line.
-  ParsedBlock(const std::string& name, std::string_view text);
+  ParsedBlock(const std::string& name, std::string_view text, Cuts where = Cuts::kAfterMeasurements);
 
   circuit::Circuit circuit;
   circuit::Unrolled unrolled;
@@ -71,6 +77,8 @@ struct CompiledCover {
   Model model;
 };
 /// Throws `Error` if the blocks can't be a program.
-CompiledCover compile_cover(std::span<const Block> blocks, const ErrorModelOf& error_model_of);
+CompiledCover compile_cover(std::span<const Block> blocks, Cuts where, const ErrorModelOf& error_model_of);
+/// Whether it matters for these blocks.
+bool depends_on_cuts(std::span<const Block> blocks);
 
 }  // namespace seamgrid::device
