@@ -107,7 +107,7 @@ def checked_chain(passes: int, ending: str, place: str) -> stim.Circuit:
 @pytest.mark.parametrize("place", ["({}, 0)", ""], ids=["coordinates", "none"])
 @pytest.mark.parametrize("ending", ["nothing", "noise and checks", "noisy checks", "checks"])
 @pytest.mark.parametrize("kind", ["device", "producer"])
-def test_a_bare_length_is_refused_if_the_last_round_passes_for_the_readout(
+def test_a_bare_length_is_refused_if_the_last_pass_is_taken_for_the_readout(
     cluster_file: Path, kind: str, ending: str, place: str
 ) -> None:
     short, long = (checked_chain(passes, ending, place) for passes in (20, 40))
@@ -123,10 +123,10 @@ def test_a_bare_length_is_refused_if_the_last_round_passes_for_the_readout(
             producer.append(circuit.compile_detector_sampler(seed=1).sample(3).ravel())
             return producer.position.shot, producer.position.round
 
-    if ending == "checks":  # It adds no noise, so it is no round.
-        assert shots_at(40, long) == (3, 0)
-    else:
-        with pytest.raises(sg.Error, match="last for the readout"):
-            shots_at(40, long)
+    for passes, circuit in (40, long), (19, checked_chain(19, ending, place)):
+        if ending == "nothing":
+            with pytest.raises(sg.Error, match="last pass for the readout"):
+                shots_at(passes, circuit)
+        else:  # The model has a round for each pass.
+            assert shots_at(passes, circuit) == (3, 0)
     assert shots_at(sg.Model.from_stim_circuit(long).rounds, long) == (3, 0)
-    assert shots_at(int(sg.Model.from_stim_circuit(short).rounds), short) == (3, 0)

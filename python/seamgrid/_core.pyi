@@ -179,7 +179,7 @@ def check_length_is_clear(
     length: ShotLength,
     in_pass: int,
     after_loop: int,
-    circuit: str,
+    is_circuit: bool,
     /,
 ) -> None: ...
 

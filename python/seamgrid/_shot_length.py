@@ -38,7 +38,7 @@ def check_length_is_clear(
         shot_length(length),
         in_pass,
         after_loop,
-        str(source) if isinstance(source, stim.Circuit) else "",
+        isinstance(source, stim.Circuit),
     )
 
 

@@ -38,7 +38,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
     device::check_length_is_clear(options.cluster, options.stream, model, wanted,
                                   device::detectors_in_pass(circuit), device::detectors_after_loop(circuit),
-                                  text);
+                                  /*is_circuit=*/true);
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);
     return std::make_unique<device::Core>(decoded, options, std::move(converter),

@@ -3,22 +3,13 @@
 #include <algorithm>
 
 #include "client/producer.h"
-#include "device/shot_steps.h"
 #include "protocol/messages.h"
 
 namespace seamgrid::device {
 namespace {
 
-bool reads_as_ending_with_a_round(std::string_view text) try {
-  return ends_with_a_round(circuit::parse_circuit(text, "the circuit"));
-} catch (const Error&) {
-  return false;  // A producer takes circuits that only Stim can read.
-}
-
 /// Empty if the loop's user and the model count alike.
-std::string doubt_about_passes(const Model& model, Round length, uint64_t in_pass, uint64_t after_loop,
-                               std::string_view circuit) {
-  const bool is_circuit = !circuit.empty();
+std::string doubt_about_passes(const Model& model, uint64_t in_pass, uint64_t after_loop, bool is_circuit) {
   const auto [head, period, tail] = model.folding();
   const Round own = model.source_length();
   if (in_pass == 0) return {};
@@ -31,8 +22,8 @@ std::string doubt_about_passes(const Model& model, Round length, uint64_t in_pas
   // Without coordinates, the few detectors at one end may get a round of their own.
   const bool has_times = std::ranges::count(model.kind(own - 1, own).layers, 1) != 0;
   const bool joins_last_layers = has_times || (own + 1) * in_pass == model.first_detector(own, own);
-  if (is_circuit && length != own && joins_last_layers && reads_as_ending_with_a_round(circuit))
-    return fmt::format("this model has {} rounds, since it takes its circuit's last for the readout", own);
+  if (is_circuit && after_loop == 0 && joins_last_layers)
+    return fmt::format("this model has {} rounds, since it takes its loop's last pass for the readout", own);
   // The layer that closes a shot is no round, even if it is a whole one.
   const uint64_t closing = after_loop != 0 && after_loop % in_pass == 0 ? in_pass : 0;
   const Round filled = (model.first_detector(own, own) - closing + in_pass / 2) / in_pass;
@@ -61,8 +52,7 @@ void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& 
 }
 
 void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
-                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop,
-                           std::string_view circuit) {
+                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop, bool is_circuit) {
   const Round rounds = length.rounds;
   if (rounds == kEndless || !model.allows_length(rounds)) return;
   const uint64_t detectors = model.first_detector(rounds, rounds);
@@ -76,7 +66,7 @@ void check_length_is_clear(Client* cluster, const StreamName& name, const Model&
             rounds, detectors, *length.detectors));
   }
   if (const std::string doubt =
-          length.is_bare ? doubt_about_passes(model, rounds, in_pass, after_loop, circuit) : "";
+          length.is_bare ? doubt_about_passes(model, in_pass, after_loop, is_circuit) : "";
       !doubt.empty()) {
     refuse_unless_stored(
         cluster, name, model, rounds,

@@ -36,10 +36,9 @@ void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& 
 
 /// Does that if the model's shots of this length may not be those that are meant. Its source's loop has
 /// `in_pass` detectors in a pass, or 0 if that isn't known, and `after_loop` follow it. Stim folds an error
-/// model's loop as it likes, so a circuit's counts for more. `circuit` is the source's text, if it is one.
+/// model's loop as it likes, so a circuit's counts for more.
 void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
-                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop,
-                           std::string_view circuit);
+                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop, bool is_circuit);
 
 }  // namespace device
 }  // namespace seamgrid

@@ -176,28 +176,6 @@ uint64_t detectors_after_loop(const Circuit& circuit) {
   return after.detectors;
 }
 
-bool ends_with_a_round(const Circuit& circuit) {
-  const uint64_t in_pass = detectors_in_pass(circuit);
-  if (in_pass == 0) return false;
-  if (const uint64_t after = detectors_after_loop(circuit); after != in_pass) return after == 0;
-  const auto loop = find_largest(circuit);
-  bool has_noise = false;
-  for (const Instruction& each : std::span(loop + 1, circuit.instructions.end())) {
-    using enum circuit::Gate::Sort;
-    const auto sort = each.gate->sort;
-    const bool measures = sort == kMeasure || sort == kMeasureAndReset;
-    if (measures || sort == kNoise || sort == kHeraldedNoise || sort == kProductNoise)
-      has_noise |= std::ranges::any_of(each.arguments, [](double chance) { return chance > 0; });
-    if (!measures) continue;
-    // Stim joins the observable's readout to the measurements before it, if it can.
-    return has_noise && std::ranges::any_of(loop->body, [&](const Instruction& own) {
-             return own.gate == each.gate && own.targets.size() <= each.targets.size() &&
-                    std::ranges::equal(own.targets, std::span(each.targets).first(own.targets.size()));
-           });
-  }
-  return false;
-}
-
 std::function<bool(Round)> lengths_that_move_recs(const Circuit& circuit, const Model& model) {
   const Round own = model.source_length();
   check_match(circuit, model, own);

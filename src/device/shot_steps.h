@@ -26,8 +26,6 @@ std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Roun
 /// In one pass of its largest loop, or 0 if it has none.
 uint64_t detectors_in_pass(const circuit::Circuit& circuit);
 uint64_t detectors_after_loop(const circuit::Circuit& circuit);
-/// Whether its last detectors are of a pass of that loop, or of its measurements once more after new noise.
-bool ends_with_a_round(const circuit::Circuit& circuit);
 
 /// Tells whether shots of a length would make a `rec` after the loop name another result. `ShotSteps` refuses
 /// those.
