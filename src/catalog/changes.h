@@ -116,7 +116,8 @@ struct RenewRunStreams {
 };
 /// Tells the generators that a lead can't reach that it has a majority.
 struct SignOfMajority {
-  SG_FIELDS()
+  uint64_t number = 0;  ///< It does nothing unless the job has had fewer.
+  SG_FIELDS(number)
 };
 /// The seven above are steps of this.
 struct JobChange {

@@ -223,11 +223,11 @@ struct JobPlanner {
     edit.put(job);
   }
 
-  void operator()(const SignOfMajority&) const {
+  void operator()(const SignOfMajority& sign) const {
     check_is_node();
-    if (find() == nullptr || find()->current().has_ended()) return;
+    if (find() == nullptr || find()->current().has_ended() || find()->majority_signs >= sign.number) return;
     JobRecord job = *find();
-    ++job.majority_signs;
+    job.majority_signs = sign.number;
     edit.put(job);
   }
 

@@ -92,6 +92,9 @@ void expect_no_counts_by_three(size_t voters_among_them) {
   cluster.world.run_for(40s);
   for (const NodeId node : cluster.nodes())
     EXPECT_EQ(job.points_told[node] == 0, three.contains(node)) << "node " << node;
+  EXPECT_LT(cluster.status().catalog.jobs.begin()->second.majority_signs, 20U);
+  job.cancel();
+  cluster.await(60s, "the job's end", [&] { return job.is_over(); });
 }
 
 TEST(JobWaits, ForTheMajorityIfTheRestReachOnlyItsCatalog) { expect_no_counts_by_three(2); }

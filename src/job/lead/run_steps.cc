@@ -235,7 +235,8 @@ void RunSteps::give_sign_of_majority(const JobCatalog& catalog, Time now) {
   if (catalog.jobs.empty() || now < signed_at_ + LeadPolicy::kSignEvery || !roster_.has_rival_minority())
     return;
   signed_at_ = now;
-  errands_.start({Kind::kSign}, {JobChange{catalog.jobs.begin()->first, SignOfMajority{}}});
+  const auto& [id, job] = *catalog.jobs.begin();
+  errands_.start({Kind::kSign}, {JobChange{id, SignOfMajority{job.majority_signs + 1}}});
 }
 
 void RunSteps::delete_orphans(const JobCatalog& catalog) {
