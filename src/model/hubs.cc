@@ -51,9 +51,9 @@ bool has_dead_check(const Model& model) {
   // A program's model shows only about ten successive rounds of a block that repeats.
   const uint32_t long_path = model.steering() == Steering::kWeightsAndSlot ? 8 : 16;
   const auto [head, period, tail] = model.folding();
-  const Round length = period != 0 ? kEndless : head;
+  const Round length = period != 0 ? head + Round{period} * (long_path / period + 2) + tail : head;
   FreePaths paths(/*for_meeting=*/1);
-  for (Round round = 0; round < head + (period != 0 ? period + long_path : 0); round++) {
+  for (Round round = 0; round < length; round++) {
     const RoundKind& kind = model.kind(round, length);
     for (const Edge& edge : present_edges(kind)) {
       if (edge.weight <= kNearlyFree) paths.add(edge);
