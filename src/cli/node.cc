@@ -38,9 +38,8 @@ bool has_copied_journal(const Path& data_dir) {
   for (const auto& file : std::filesystem::directory_iterator(data_dir / "journal", none)) {
     if (file.path().extension() == ".segment") segments[file.last_write_time(none)] = file;
   }
-  return !segments.empty() && roundlog::read_provenance(data_dir / "journal/mark", segments.rbegin()->second,
-                                                        stamp_note_in(data_dir))
-                                  .copied;
+  return !segments.empty() &&
+         roundlog::read_provenance(data_dir / "journal/mark", segments.rbegin()->second).copied;
 }
 
 /// False if the node is to be made again.

@@ -12,6 +12,7 @@ namespace seamgrid {
 namespace {
 
 constexpr const char* kCatalogFile = "catalog";
+constexpr const char* kJournalStampFile = "journal_stamp";
 
 struct SavedCatalog {
   std::string cluster;

@@ -10,8 +10,6 @@ namespace seamgrid {
 /// The control plane's part of a node's directory.
 class DataDirectory {
  public:
-  static constexpr const char* kJournalStampFile = "journal_stamp";
-
   /// In a `LockedDirectory`. Throws `Error` if the directory is in use, or is another node's.
   DataDirectory(const Path& data_dir, const ClusterFile& cluster, NodeId self);
   DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cluster, NodeId self);

@@ -80,8 +80,7 @@ class Disk {
 using Post = std::function<void(std::function<void()>)>;
 
 /// Segments in `directory`, which is created if need be, served by threads of their own. Throws `Error`.
-/// `read_now` passes over bad blocks only if other nodes have copies. For `note`, see `read_provenance`.
-std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies = false,
-                                     const Path& note = {});
+/// `read_now` passes over bad blocks only if other nodes have copies.
+std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies = false);
 
 }  // namespace seamgrid::roundlog

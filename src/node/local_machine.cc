@@ -47,8 +47,7 @@ size_t LocalMachine::most_connections() const {
 
 std::unique_ptr<roundlog::Disk> LocalMachine::open_journal() {
   return roundlog::open_file_disk(options_.data_dir / "journal",
-                                  std::bind_front(&AsioLoop::post_at_once, &loop_), has_peers_,
-                                  stamp_note_in(options_.data_dir));
+                                  std::bind_front(&AsioLoop::post_at_once, &loop_), has_peers_);
 }
 
 std::unique_ptr<Files> LocalMachine::open_models() {

@@ -19,11 +19,6 @@ struct LocalMachineOptions {
   bool uses_all_threads = false;
 };
 
-/// Where `StampNote` saves.
-inline Path stamp_note_in(const Path& data_dir) {
-  return data_dir / "control" / DataDirectory::kJournalStampFile;
-}
-
 /// The real `Machine`.
 class LocalMachine final : public Machine {
  public:

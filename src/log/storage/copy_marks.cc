@@ -40,19 +40,6 @@ std::optional<Contents> read_mark(const Path& path) try {
   return std::nullopt;
 }
 
-/// Whether one run left both files, and no run or copy came after it. Births show that, whoever has changed
-/// the files' owners or modes since: a copy makes one directory's files after another's, and a later run, or
-/// putting its note back, gives a note that was born later.
-bool are_of_the_last_run(const Path& last_segment, const Path& note) {
-  if (std::error_code unknown; !exists(note, unknown)) return false;
-  const Times segment = times_of(last_segment);
-  const Times noted = times_of(note);
-  const FileTime directories =
-      std::max(times_of(last_segment.parent_path()).born, times_of(note.parent_path()).born);
-  return directories < segment.born && segment.born < noted.born && noted.born <= noted.modified &&
-         noted.modified.first <= std::min(noted.born, segment.modified).first + 2;
-}
-
 }  // namespace
 
 uint64_t write_mark(const Path& path, uint64_t after) {
@@ -70,7 +57,7 @@ uint64_t write_mark(const Path& path, uint64_t after) {
 
 bool is_mark_sound(const Path& path) { return read_mark(path).has_value(); }
 
-Provenance read_provenance(const Path& mark, const Path& last_segment, const Path& note) {
+Provenance read_provenance(const Path& mark, const Path& last_segment) {
   const Times segment = times_of(last_segment);
   Provenance files{
       .copied = segment.changed != segment.modified,
@@ -81,8 +68,6 @@ Provenance read_provenance(const Path& mark, const Path& last_segment, const Pat
     files.mark = contents->seconds;
     files.copied |= std::cmp_not_equal(found.modified.first, contents->seconds) ||
                     (found.changed > segment.modified && found.changed.first > contents->written + 1);
-  } else if (are_of_the_last_run(last_segment, note)) {
-    files.copied = false;  // An earlier release's failed start sets their owners and modes.
   } else {
     // Removing later segments changes only the directory.
     files.copied |= times_of(last_segment.parent_path()).changed.first > segment.modified.first + 2;

@@ -11,9 +11,8 @@ namespace seamgrid::roundlog {
 /// Replaces the mark durably, and returns its number, which is above `after`. Throws `Error`.
 uint64_t write_mark(const Path& path, uint64_t after);
 bool is_mark_sound(const Path& path);
-/// `note` is a file outside the journal that each run replaces while it writes the journal, if there is one.
 /// Throws `Error` if the segment can't be examined.
-Provenance read_provenance(const Path& mark, const Path& last_segment, const Path& note);
+Provenance read_provenance(const Path& mark, const Path& last_segment);
 /// After the node itself has renamed or linked a segment: that change is no sign of a copy.
 void own_change(const Fd& segment);
 

@@ -21,7 +21,7 @@ class CopyMarks : public testing::Test {
     std::this_thread::sleep_for(std::chrono::milliseconds(15));  // A tick of the files' clock.
     ASSERT_EQ(std::system(fmt::format("cd '{}' && {}", directory.path().string(), command).c_str()), 0);
   }
-  Provenance found() const { return read_provenance(directory.path() / "data/mark", segment, {}); }
+  Provenance found() const { return read_provenance(directory.path() / "data/mark", segment); }
 
   const TemporaryDirectory directory;
   const Path segment = directory.path() / "data/segment";
@@ -59,43 +59,6 @@ TEST_F(CopyMarks, ShowThatALaterRunsFilesWereRemoved) {
   start_node();
   run("sleep 3 && rm data/mark");
   EXPECT_TRUE(found().copied);
-}
-
-TEST_F(CopyMarks, TellAnEarlierReleasesFailedStartFromEveryRestore) {
-  const std::string note = "echo 1 > node/control/new && mv node/control/new node/control/note";
-  const std::vector<std::string> restores = {
-      "cp -aT copy node",
-      "cp -rT copy node",
-      "rm -r node && mv copy node",
-      "rm -r node && mv links node",
-      "rm -r node && cp -a copy node",
-      "rm -r node/* && cp -r copy/control node && sleep 0.02 && cp -r copy/journal node",
-      "rm -r node/* && cp -r copy/journal node && sleep 0.02 && cp -r copy/control node",
-      "cp -a --remove-destination copy/control/note node/control",  // As rsync does.
-      "rm node/control/note"};
-  const auto run_in = [&](size_t each, const std::string& command) {
-    run(fmt::format("mkdir -p {0} && cd {0} && {1}", each, command));
-  };
-  const auto seems_copied_after_a_failed_start = [&](size_t each) {
-    run_in(each, "chmod -R u+r node");
-    const Path node = directory.path() / std::to_string(each) / "node";
-    return read_provenance(node / "journal/mark", node / "journal/segment", node / "control/note").copied;
-  };
-  for (size_t each = 0; each < restores.size(); ++each) {
-    run_in(each, "mkdir -p node/control node/journal");
-    run_in(each, "echo frame > node/journal/segment");
-    run_in(each, note + " && echo frame >> node/journal/segment && cp -a node copy && cp -al node links");
-  }
-  run("sleep 3");
-  for (size_t each = 0; each < restores.size(); ++each) {
-    EXPECT_FALSE(seems_copied_after_a_failed_start(each));
-    run_in(each, note);  // A later run's.
-  }
-  run("sleep 3");
-  for (size_t each = 0; each < restores.size(); ++each) {
-    run_in(each, restores[each]);
-    EXPECT_TRUE(seems_copied_after_a_failed_start(each)) << restores[each];
-  }
 }
 
 TEST_F(CopyMarks, ShowABackupOfWhichOnlyTheMarkHadToBePutBack) {

@@ -30,11 +30,10 @@ constexpr size_t kMostBadBlocks = 64;
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(Path directory, Post post, bool has_copies, Path note)
+  FileDisk(Path directory, Post post, bool has_copies)
       : post_(std::move(post)),
         has_copies_(has_copies),
         mark_(directory / "mark"),
-        note_(std::move(note)),
         files_(std::move(directory), *closing_) {
     asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
@@ -71,7 +70,7 @@ class FileDisk final : public Disk {
   std::vector<Location> bad_blocks() const override { return bad_blocks_; }
 
   Provenance provenance(uint64_t last_segment) const override {
-    return read_provenance(mark_, files_.path_of(last_segment), note_);
+    return read_provenance(mark_, files_.path_of(last_segment));
   }
 
   void mark_as_original(uint64_t after, const std::function<void(uint64_t)>& on_marked) override {
@@ -200,7 +199,6 @@ class FileDisk final : public Disk {
   const Post post_;
   const bool has_copies_;
   const Path mark_;
-  const Path note_;
   std::atomic<uint64_t> marked_ = 0;
   std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
@@ -217,8 +215,8 @@ class FileDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies, const Path& note) {
-  return std::make_unique<FileDisk>(directory, std::move(post), has_copies, note);
+std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies) {
+  return std::make_unique<FileDisk>(directory, std::move(post), has_copies);
 }
 
 }  // namespace seamgrid::roundlog
