@@ -23,3 +23,12 @@ That left three more causes:
 **Cost:** More replicas move: 23 for a lost rack of 25 machines in `FiveCells`, from 9. Naming heirs takes a second pass. A machine that only seems well is tried at its full share sooner, once.
 
 **Tried for `FiveCells`, and undone:** other values of `kSlackOfCells`, on seeds 0 to 3. With none, 165 to 233 replicas move, where the test allows 30. Half or twice today's leaves the returning rack's 1.18 to 1.20 as they are, and fails seed 0 too.
+
+**Traced later.** The fullest machine is one that has returned. It holds only the four or so large streams that were shed to it, so it has nothing small to hand back. On seeds 0 to 19, those two tests fail on eight.
+`FiveRacks` passed on 505 by then. These were tried too, and undone:
+
+| Change | Result |
+|---|---|
+| Ask a returned mate even when not busy, or shed smaller streams | No gain on seeds 0 to 3. |
+| Let the mate get as full as the asker | Mends that test on seeds 1 and 2, breaks it on 0, and gives 1.26 on 3. |
+| Stop the mate at the asker's even share, or 6 or 10% above | No change on 20 seeds. |

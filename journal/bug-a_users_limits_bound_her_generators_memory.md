@@ -15,4 +15,9 @@ In that time, splitting near its limit took 73 MB, whole shots of 500,000 rounds
 
 **Cost.** Past the limit, gaps take longer, on their user's own threads. By default that is 30 million detectors a generator.
 
-**Open.** Work under way isn't charged: each thread may hold one shot's graph for gaps or [splitting](bug-splitting_a_long_shot_fills_no_node.md). `tests/bugs/open/a_users_limits_bound_her_generators_memory.py` takes 249 MiB.
+**Open.** Work under way isn't charged: each thread may hold one shot's graph for gaps or [splitting](bug-splitting_a_long_shot_fills_no_node.md). `tests/bugs/open/a_users_limits_bound_her_generators_memory.py` takes 179 to 249 MiB by its first shot, and took 429 ten seconds later. Without gaps it takes 42.
+
+**Tried, and undone.** One shot at a time for all threads, the graph's rows reserved ahead, and freed memory given back after each. It still took 174 and 183 MiB by the first shot, and up to 354 later.
+So one such shot alone passes the bound, and a fix needs a graph that is built in less memory.
+
+**Weighed.** Refusing such a shot at `submit` bounds no number of threads. Making unlogged leases wait for room would fill each machine's window of leases, and so slow other users.

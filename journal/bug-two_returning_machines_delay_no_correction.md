@@ -26,3 +26,6 @@ The test's own seed gives 43 ms. Its slow syncs came too early for the fix to he
 **Test:** That test, as it first was. A script in `tests/bugs/open` runs it on 100 seeds.
 
 **Cost:** One message to each client for each return. A connection that is silent for another reason may be dropped after 1 s, and not 3.
+
+**Why it stays.** Seeds 1 and 6 give 56 and 53 ms. Until a returned machine has caught up it mustn't vote, so an acknowledgement needs all three survivors' disks, and the slowest decides.
+Answering sooner would acknowledge rounds that a majority doesn't have. Even with one sync, a write waits for the one under way, and the table's second row shows that this passes 50 ms too.
