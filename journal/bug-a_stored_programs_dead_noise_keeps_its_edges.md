@@ -1,12 +1,13 @@
-# A program that resumes under a dead check's noise gets other edges than in 0.3.0: not fixed
+# A program that resumed under a dead check's noise got other edges than in 0.3.0
 
-**Found by:** a model that wrote none of the code, testing the fixes to dead checks.
+**Found by:** a model that wrote none of the code, testing the fixes to dead checks. [One of those](bug-a_programs_dead_check_costs_no_distance.md) caused it.
 
-**How it shows:** 0.3.0 runs a program `with_noise` of a dead check. Resumed by this release with that noise, 38 of its next 100 shots get other edges than 0.3.0 would have given. The rounds that 0.3.0 stored keep theirs.
+**How it showed, and why:** 0.3.0 ran a program `with_noise` of a dead check. Resumed with that noise, 38 of its next 100 shots got other edges, and it didn't open until the nodes were upgraded. Resuming sets the noise anew, and that always took version 6.
 
-**Cause:** Resuming with noise sets it anew, and [new noise with a dead check is matched](bug-a_programs_dead_check_costs_no_distance.md). So it also needs upgraded nodes.
+**Fix:** If the stream or one of its side streams has the model that an earlier release made of this noise, the run keeps that, as a stream keeps its own.
 
-**What was weighed:** Only notes of unread rounds say which noise was in use, so a run would have to fetch its side streams' models to know. It would then keep union-find for that noise, which made four to six times the errors.
-No correction that was given changes, and a window may change its model at any batch. So we kept the better edges, and built nothing.
+**Wrong guess:** That a run couldn't know, since only unread rounds name their noise. But a side stream stays until it is reused, and the catalog has its model's id.
 
-The script is in `tests/bugs/open`.
+**Test:** The script.
+
+**Cost:** Such a run keeps union-find and its errors under that noise, until its side stream is reused. A run's first use of noise with a dead check asks the catalog up to eight more times.

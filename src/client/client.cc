@@ -376,6 +376,15 @@ void ProducerHandle::replace_side_stream(const StreamName& name, const Model& mo
   spread_model(*client_, name, model);
 }
 
+bool ProducerHandle::has_side_stream_with(const StreamName& name, const Model& model) {
+  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
+  for (uint32_t side = 0; side < kSideStreams; side++) {
+    const auto kept = find(*client_, {name.user, side_stream_name(name.name, side)}, timeout);
+    if (kept && kept->model_id == model.id()) return true;
+  }
+  return false;
+}
+
 std::vector<std::shared_ptr<StreamHandle>> Client::handles() {
   const ProcessLocal<ClientState>& state = in_process_.load()->state;
   if (state.inherited()) return {};

@@ -72,6 +72,8 @@ class ProducerHandle final : public StreamHandle {
   /// successor's.
   void replace_side_stream(const StreamName& name, const Model& model,
                            const std::function<void()>& check_owner);
+  /// Whether one of the side streams of the stream with this name keeps that model.
+  bool has_side_stream_with(const StreamName& name, const Model& model);
   /// The notes (rounds/notes.h) of the stream's batches, from the one that holds round `from`, which no
   /// cursor has passed. Call it before appending. It throws as `Client`'s methods do.
   std::vector<Blob> read_notes(Round from);

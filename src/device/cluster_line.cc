@@ -49,7 +49,8 @@ class ClusterLine final : public Line {
     producer_->take(noted, 0, has_switched_ ? ProducerCore::Code::kExactApart : ProducerCore::Code::kExact);
     has_switched_ = false;
   }
-  std::function<void()> prepare(const Model& model) override {
+  std::function<void()> prepare(const Model& wanted) override {
+    const Model& model = stored_form_of(wanted);
     std::optional<NamedModel> named;
     if (model.bytes() != producer_->model().bytes()) {
       named = {side_for(model.id()), model.id()};
@@ -125,6 +126,18 @@ class ClusterLine final : public Line {
   }
 
  private:
+  /// Noise that an earlier release gave this stream keeps the model that it had then.
+  const Model& stored_form_of(const Model& model) {
+    const Model* const former = model.former();
+    if (former == nullptr || model.bytes() == producer_->model().bytes() ||
+        std::ranges::count(side_models_, model.id()) != 0)
+      return model;
+    const bool is_stored = former->bytes() == producer_->model().bytes() ||
+                           std::ranges::count(side_models_, former->id()) != 0 ||
+                           producer_->has_side_stream_with(name_, *former);
+    return is_stored ? *former : model;
+  }
+
   /// The side stream that has the model, or else a free one.
   uint32_t side_for(const std::string& model_id) {
     if (const auto same = std::ranges::find(side_models_, model_id); same != side_models_.end())
