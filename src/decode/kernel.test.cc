@@ -11,7 +11,6 @@
 #include "decode/interruption.h"
 #include "decode/kernel/state.h"
 #include "decode/kernel/tables.h"
-#include "decode/leaks.h"
 #include "decode/reference.h"
 #include "decode/slabs.testing.h"
 #include "model/fixtures.testing.h"
@@ -123,8 +122,8 @@ class KernelTest : public testing::Test {
   }
 
   std::vector<SlabEdge> result_of(const KernelModel& model, Rule rule, size_t window, const Slab& slab) {
-    return has_trials(rule, model.model()) ? listed(ensemble.refine(model, kernel, window, slab))
-                                           : edges_of(window, slab);
+    return rule == Rule::kEnsemble ? listed(ensemble.refine(model, kernel, window, slab))
+                                   : edges_of(window, slab);
   }
 
   static std::vector<SlabEdge> listed(RoundsView rounds) {

@@ -23,6 +23,8 @@ bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts,
   return false;
 }
 
-bool has_trials(Rule rule, const Model& model) { return rule == Rule::kEnsemble && !matches_by_costs(model); }
+bool bars_trials(const Model& model, const Edge& edge) {
+  return edge.weight <= kNearlyFree && matches_by_costs(model);
+}
 
 }  // namespace seamgrid

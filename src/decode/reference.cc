@@ -138,7 +138,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     results.replace(pass.part, *std::move(edges));
   }
   std::vector<SlabEdge> all = results.all();
-  if (!has_trials(rule, model)) return all;
+  if (rule != Rule::kEnsemble) return all;
   const reference::Edges refined =
       reference::refine(model, slab, {all.begin(), all.end()}, reaches, check_in);
   return std::vector(refined.begin(), refined.end());

@@ -202,7 +202,7 @@ struct SegmentSteps::State {
 
   /// The batch's half-passes. False if one is stuck.
   bool run(const KernelModel& model, Rule rule, const Slab& first_window, std::function<bool()> is_hopeless) {
-    feeds_ensemble = has_trials(rule, model.model());
+    feeds_ensemble = rule == Rule::kEnsemble;
     if (feeds_ensemble && !ensemble) {
       kernel.observe([this, &fed = ensemble.emplace()](const HalfPass& pass, const kernel::State& state) {
         if (feeds_ensemble) fed.observe(pass, state);
