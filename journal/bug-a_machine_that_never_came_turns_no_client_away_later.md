@@ -15,7 +15,8 @@ those that never came, and those that 0.2.0 removed. So once the file had only h
 
 ## If the forgotten machine had the highest id
 
-The node still turned clients away. Now it doesn't count as unknown a machine that it has itself seen as a member since it started, or in its saved catalog. A drill's new nodes were never members.
+The node still turned clients away. Now it serves if it has itself seen every unknown machine as a member, since it started or in its saved catalog. A drill's new nodes were never members.
+A first version excused each such machine by itself, and a tester's drill that used one awaited id got past the other signs (`a_drill_with_an_awaited_id_spares_a_live_cluster.py`). One whose only new id was awaited at the backup still does.
 Noting it among the catalog's former members wasn't chosen, since `recover` takes those for machines that have left. `a_last_machine_that_never_came_turns_no_client_away.py` is the test.
 
 **Limit:** A node that starts again with that file after the removal needs the present one, as its refusal says.

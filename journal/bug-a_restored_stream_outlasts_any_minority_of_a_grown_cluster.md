@@ -13,3 +13,14 @@
 **Tests:** The script of this name, `recover_takes_in_the_machines_added_since_a_whole_backup.py` and `recover_works_though_the_lowest_id_came_after_the_backup.py`, in `tests/bugs/fixed`.
 
 **Cost:** `recover` also waits for the streams to be copied to the added machines.
+
+## What that fix broke
+
+A model that wrote none of the code found both, testing the fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| With an old file, `recover --yes` added a machine that had been given up to a cluster that was never restored. | Beside a sound catalog, every member that answers must have it in its own file. | `fixed/recover_adds_no_machine_to_a_healthy_cluster.py` |
+| An added machine rebooted meanwhile. The second run took it for a drained member, and reported success. | One that never served is taken out again, so the second run finds it. That waits 5 s for one that is starting, and names it if it stays silent. Any failure also names `machine add`. | `timed/recover_carries_on_adding_a_machine.py`, whose kill must come within a fraction of a second |
+
+**Limit:** If all members were also restarted while that given-up machine was awaited, nothing tells the first case from a restore. `recover` announces it, and nothing is lost.

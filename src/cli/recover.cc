@@ -86,6 +86,12 @@ int recover(const Options& options) {
         "disks were copied. If it was, run this again with --gone {}.\n",
         fmt::join(report.unnamed, ", "), fmt::join(report.unnamed, " "));
   }
+  if (!report.missing.empty()) {
+    fmt::print(
+        "Node {} is in the cluster file, but is silent and no member. To add it, start it and run this "
+        "again.\n",
+        fmt::join(report.missing, ", "));
+  }
   if (report.takes_in_added() || (!report.added.empty() && report.unnamed.empty())) {
     fmt::print("These nodes came after the disks were copied: {}. {}\n", fmt::join(report.added, ", "),
                report.takes_in_added() ? "They are to be added again."
@@ -132,6 +138,10 @@ int recover(const Options& options) {
     recovery.run(report, name_doubts);
   } catch (const Error&) {
     name_doubts();
+    if (report.takes_in_added()) {  // A second run can't tell those that are members by now from any others.
+      fmt::print("Once the cluster serves, run `machine add` again for each of these nodes: {}.\n",
+                 fmt::join(report.added, ", "));
+    }
     throw;
   }
   name_doubts();

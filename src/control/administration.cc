@@ -237,7 +237,13 @@ void Administration::wait_to_catch_up(NodeId id) const {
 void Administration::take_in(NodeId id) const {
   if (!change(NoChange{}).members.contains(id)) {
     register_in_turn(cluster_.node(id));
-    wait_to_catch_up(id);
+    try {
+      wait_to_catch_up(id);
+    } catch (const Error&) {
+      // It would count towards every majority, and a second run would take it for a drained member.
+      if (change(NoChange{}).has_never_come(id)) change(RemoveNode{id});
+      throw;
+    }
   }
   move_streams(AdmitNode{id});
 }

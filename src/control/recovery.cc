@@ -123,6 +123,18 @@ bool may_be_later_than(const Catalog& catalog, NodeId id, const NodeStatus& node
   return !catalog.has_removed(id) && (!node.etcd.has_data || node.catalog.members.contains(id));
 }
 
+/// Restored nodes start with the present file, so the caller's alone, which may be old, shows nothing.
+bool is_expected(const ClusterStatus& status, NodeId id) {
+  const auto omits_it = [&](const NodeStatus& member) { return std::ranges::count(member.listed, id) == 0; };
+  return !status.catalog.has_removed(id) && count_nodes(status, omits_it) == 0;
+}
+
+/// Beside a sound catalog.
+bool was_added_since(const ClusterStatus& status, NodeId id, const Answer<NodeStatus>& node) {
+  return node.reply && node.reply->node == id && is_expected(status, id) &&
+         may_be_later_than(status.catalog, id, *node.reply);
+}
+
 /// A removed machine that was wiped looks like one that came after the disks were copied. But a machine that
 /// left before a restore is in no running node's file, and has been heard by none.
 void check_has_left(const ClusterFile& file, const ClusterStatus& status, NodeId gone) {
@@ -477,7 +489,15 @@ RecoveryReport Recovery::examine() const {
   });
   now.check_any_answers();
   RecoveryReport report;
-  const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
+  std::map<NodeId, Answer<NodeStatus>> unknown;
+  for (const Time deadline = Clock::now() + kStatusTimeout;; std::this_thread::sleep_for(kPollPeriod)) {
+    unknown = newcomers(cluster_, now);
+    report.missing.clear();
+    for (const auto& [id, node] : unknown) {  // They may only be starting.
+      if (!node.reply && catalog_is_sound(now) && is_expected(now, id)) report.missing.push_back(id);
+    }
+    if (report.missing.empty() || Clock::now() > deadline) break;
+  }
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
   std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);
   if (!catalog_is_sound(now) || !report.left.empty() || has_forgotten_something(now) ||
@@ -491,10 +511,7 @@ RecoveryReport Recovery::examine() const {
       report.runs_left_out[job].merge(runs);
   }
   for (const auto& [id, node] : unknown) {
-    // Beside a sound catalog there is no need to guess that a removed machine's id has been used again.
-    if (report.rebuilt ? report.rebuilt->catalog.members.contains(id)
-                       : node.reply && node.reply->node == id && !now.catalog.has_removed(id) &&
-                             may_be_later_than(now.catalog, id, *node.reply))
+    if (report.rebuilt ? report.rebuilt->catalog.members.contains(id) : was_added_since(now, id, node))
       report.added.push_back(id);
   }
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);

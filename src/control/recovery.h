@@ -22,6 +22,8 @@ struct RecoveryReport {
   /// The machines that run, and were added after every disk was copied. They are given the streams, unless
   /// some node is `absent`, and so may have later placements.
   std::vector<NodeId> added;
+  /// Beside a sound catalog, the silent machines that would be among those.
+  std::vector<NodeId> missing;
   std::vector<NodeId> left;  ///< The members that are `gone`. Their certificates are revoked in the end.
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
