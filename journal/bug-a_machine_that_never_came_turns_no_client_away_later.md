@@ -13,10 +13,10 @@ those that never came, and those that 0.2.0 removed. So once the file had only h
 
 **Cost:** A drill that shows both signs, and starts while the live nodes are silent, joins them. Most of its nodes are then at their own addresses, which is the known open case.
 
-## If the forgotten machine had the highest id
+**Limit:** If the forgotten machine has the highest id, the node still needs the present file. Its refusal says so, and `a_last_machine_that_never_came_turns_no_client_away.py` in `tests/bugs/open` shows it.
 
-The node still turned clients away. Now it serves if it has itself seen every unknown machine as a member, since it started or in its saved catalog. A drill's new nodes were never members.
-A first version excused each such machine by itself, and a tester's drill that used one awaited id got past the other signs (`a_drill_with_an_awaited_id_spares_a_live_cluster.py`). One whose only new id was awaited at the backup still does.
-Noting it among the catalog's former members wasn't chosen, since `recover` takes those for machines that have left. `a_last_machine_that_never_came_turns_no_client_away.py` is the test.
+## A fix for that, which was undone
 
-**Limit:** A node that starts again with that file after the removal needs the present one, as its refusal says.
+A node was made to excuse any unknown machine that it had itself seen as a member. The script then passed. But a tester's drill used the id of a machine that had been awaited at the backup, got past the guard, and deleted a live stream
+(`tests/bugs/fixed/a_drill_with_an_awaited_id_spares_a_live_cluster.py`). Requiring that it had seen *all* unknown machines stopped that drill, but not one whose only new id is the awaited one: its node has the same disk and file as a real one.
+A refusal that a restart with the present file ends is better than a loss, so the fix is gone.

@@ -21,8 +21,6 @@ struct ControlBackend {
   std::function<bool(const std::string& peer_name)> is_awaited_node;
   /// From etcd, since the node started. Until then `identify` goes by a copy that may be of any age.
   std::function<bool()> has_read_catalog;
-  /// See `ControlPlane::check_file`.
-  std::function<void(const Catalog&)> check_file;
   std::function<EtcdReport()> etcd_report;
   /// It leaves out what only the machine knows: the process, the directory and the certificate.
   std::function<void(std::function<void(NodeStatus)>)> status;

@@ -11,7 +11,6 @@
 #include "control/credentials.h"
 #include "control/etcd/supervisor.h"
 #include "control/member_health.h"
-#include "control/own_place.h"
 #include "control/paced_tasks.h"
 #include "control/stuck_moves.h"
 #include "net/peer_name.h"
@@ -84,9 +83,6 @@ class ControlPlane::State {
 
   bool owns_unnamed_journal() const { return directory_.is_of_first_release(); }
   size_t disks_nodes() const { return directory_.known_nodes(); }
-  void check_file(const Catalog& catalog) const {
-    check_is_files_cluster(catalog, cluster_, once_members_.get());
-  }
   void on_journal_named() { awaits_journals_name_ = false; }
 
   bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
@@ -279,7 +275,6 @@ class ControlPlane::State {
                       [&](const IndexedCatalog& catalog) { return is_awaited_node(*catalog, name); });
                 },
             .has_read_catalog = [this] { return has_read_catalog_.load(); },
-            .check_file = std::bind_front(&State::check_file, this),
             .etcd_report = std::bind_front(&State::etcd_report, this),
             .status = std::bind_front(&State::status, this),
             .change = std::bind_front(&State::change, this),
@@ -306,7 +301,6 @@ class ControlPlane::State {
 
   void announce(const std::vector<StreamId>& changed) {
     if (has_credentials_) seen_members_.set(with_members(seen_members_.get(), *catalog_));
-    if (catalog_->revision != 0) once_members_.set(with_members(once_members_.get(), *catalog_));
     if (const auto serials = catalog_->revoked_serials(); refused_ != serials)
       etcd_->refuse(refused_ = serials);
     if (handlers_.on_change) handlers_.on_change(changed);
@@ -439,9 +433,6 @@ class ControlPlane::State {
   IndexedCatalog catalog_;                  ///< For the loop.
   CatalogCopy copy_;                        ///< For the others. Never behind `catalog_`.
   Guarded<std::set<NodeId>> seen_members_;  ///< In this run. One that the catalog now lacks has been removed.
-  /// Of any catalog that this run has had, the saved one included.
-  Guarded<std::set<NodeId>> once_members_{catalog_->revision != 0 ? with_members({}, *catalog_)
-                                                                  : std::set<NodeId>()};
   /// Until then the catalog of version 1 must stay on the disk. The converted one then shuts that program
   /// out.
   std::atomic<bool> awaits_journals_name_ = directory_.is_of_first_release();
@@ -545,8 +536,6 @@ bool ControlPlane::owns_unnamed_journal() const { return state_->owns_unnamed_jo
 void ControlPlane::on_journal_named() { state_->on_journal_named(); }
 
 size_t ControlPlane::disks_nodes() const { return state_->disks_nodes(); }
-
-void ControlPlane::check_file() const { state_->check_file(catalog()); }
 
 bool ControlPlane::is_awaited_node(const std::string& peer_name) const {
   return state_->is_awaited_node(catalog(), peer_name);

@@ -99,8 +99,6 @@ class ControlPlane {
   bool owns_unnamed_journal() const;
   /// See `DataDirectory::known_nodes`.
   size_t disks_nodes() const;
-  /// See `check_is_files_cluster`.
-  void check_file() const;
 
   /// Of this node's etcd processes, those that have ended included.
   double etcd_cpu_seconds() const;

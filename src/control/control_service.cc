@@ -92,7 +92,7 @@ Bytes ControlService::answer(const HttpRequest& http) const {
     check_is_callers_cluster(*catalog, cluster_, backend_.disks_nodes, request.known_nodes);
     if (std::holds_alternative<CatalogChange>(request.body) ||
         std::holds_alternative<JobRequest>(request.body))
-      backend_.check_file(*catalog);
+      check_is_files_cluster(*catalog, cluster_);
   });
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
   if (const auto* wanted = std::get_if<JobRequest>(&request.body)) {

@@ -17,7 +17,6 @@ class ControlService {
     std::function<Caller(const std::string& peer_name)> identify;
     std::function<bool(const std::string& peer_name)> is_awaited_node;
     std::function<bool()> has_read_catalog;
-    std::function<void(const Catalog&)> check_file = [](const Catalog&) {};
     std::function<EtcdReport()> etcd_report;
     /// See `EtcdReportRequest::look_for`.
     std::function<EtcdReport(NodeId)> look_for;

@@ -108,7 +108,6 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .identify = backend.identify,
                                        .is_awaited_node = backend.is_awaited_node,
                                        .has_read_catalog = backend.has_read_catalog,
-                                       .check_file = backend.check_file,
                                        .etcd_report =
                                            [backend, serial] {
                                              EtcdReport report = backend.etcd_report();

@@ -82,13 +82,12 @@ void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster
       callers_nodes);
 }
 
-void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster,
-                            const std::set<NodeId>& seen) {
+void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) {
   std::set<NodeId> unknown;
   for (const Member& node : cluster.nodes) {
     if (!catalog.members.contains(node.id) && !catalog.has_removed(node.id)) unknown.insert(node.id);
   }
-  if (std::ranges::includes(seen, unknown)) return;
+  if (unknown.empty()) return;
   // The catalog has forgotten the machines that never came, and those that release 0.2.0 removed.
   const bool has_later_members = catalog.members.upper_bound(*unknown.rbegin()) != catalog.members.end();
   if (has_later_members && 2 * unknown.size() < cluster.nodes.size()) return;

@@ -2,8 +2,6 @@
 
 // Whether a node's directory belongs where its cluster file puts it.
 
-#include <set>
-
 #include "catalog/catalog.h"
 #include "control/etcd/report.h"
 
@@ -20,9 +18,8 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t disks_nodes,
                               size_t callers_nodes);
 /// Throws `Unavailable` if the node's file has other machines in place of half of the members. Its callers
-/// then mean those, and the members may be a live cluster of which this is a backup. It passes if it has
-/// `seen` all of those as members, and the catalog has only forgotten them.
-void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster, const std::set<NodeId>& seen);
+/// then mean those, and the members may be a live cluster of which this is a backup.
+void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster);
 
 /// A directory whose catalog has this node at another address may be a copy of one that runs there, and all
 /// the addresses in it those of a live cluster. So may one that has half of the nodes elsewhere, or some that

@@ -314,7 +314,7 @@ void Session::handle(const wire::Hello& hello) {
   if (!hello.from && !hello.borrows_units) {
     check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.disks_nodes(),
                              hello.known_nodes);
-    parts_.control.check_file();
+    check_is_files_cluster(parts_.control.catalog(), parts_.cluster);
   }
   if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||
       (hello.is_generator && !hello.from))
