@@ -18,3 +18,5 @@ A generator that only declined an earlier lead's runs stalled the point, and let
 
 **Cost:** The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
 A built-in circuit's successor hasn't the id that a new submission gets, so an extension by a new client starts once more.
+
+While an extension that 0.3.0 submitted runs, a tester saw that release's `job show` mark the successor as superseded. By reading, that client does so itself, to any other point with the labels of the run's own. Today's client is right.
