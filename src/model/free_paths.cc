@@ -21,7 +21,8 @@ uint32_t FreePaths::end_round(const RoundKind& kind) {
       uint32_t& most = by_root[joined.root(from)];
       most = std::max({most, before[from], before[to]});
     }
-    for (const auto& [from, to] : within_) before[from] = before[to] = by_root[joined.root(from)] + for_meeting_;
+    for (const auto& [from, to] : within_)
+      before[from] = before[to] = by_root[joined.root(from)] + for_meeting_;
   }
   uint32_t longest = 0;
   for (const auto& [from, to] : onwards_) {
