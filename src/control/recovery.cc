@@ -494,7 +494,7 @@ RecoveryReport Recovery::examine() const {
     unknown = newcomers(cluster_, now);
     report.missing.clear();
     for (const auto& [id, node] : unknown) {  // They may only be starting.
-      if (!node.reply && catalog_is_sound(now) && is_expected(now, id)) report.missing.push_back(id);
+      if (!node.reply && is_expected(now, id)) report.missing.push_back(id);
     }
     if (report.missing.empty() || Clock::now() > deadline) break;
   }
@@ -519,6 +519,7 @@ RecoveryReport Recovery::examine() const {
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
   if (!report.rebuilt) return report;
+  report.missing.clear();  // They count as `absent`.
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
   report.in_doubt.merge(streams_at_risk(now, *report.rebuilt));
