@@ -23,6 +23,7 @@ KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", 
 FOLDERS = {"open": [KNOWN], "fixed": [], "replaced": []}
 if "SEAMGRID_QUIET_MACHINE" in os.environ:
     FOLDERS["timed"] = [KNOWN]  # They compare lags and shares of the cores.
+    FOLDERS["timed/fixed"] = []
 SCRIPTS = [
     pytest.param(script, id=script.stem, marks=marks)
     for folder, marks in FOLDERS.items()
