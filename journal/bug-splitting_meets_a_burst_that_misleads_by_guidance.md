@@ -13,3 +13,5 @@
 **Cost.** More starts for each search. At d=9 with 1,000 bursts of 12 edges, an estimate took 9.3 s of CPU time for 6.5 s, and with 5,000 of 4 edges 9.5 s for 12.9 s. Those are single runs, on busy cores.
 
 **What remains.** Heralds that a burst fires count only as far as they are edges of its correction. Bursts of two edges aren't ranked, since ordinary noise has very many. See [what no method can promise](few-faults.md#what-no-method-can-promise).
+
+No case that fails is known now, so none has a script. Three more were built. A harmful burst of two edges among 44,550, and one among bursts that only false weights make harmless, were estimated rightly. One of two edges among 2,100, on 608 detectors, had only 12 runs and no rate after 651 s of CPU time. c689fd7a got it right in 43 s. Such bursts are not ranked, and why its runs are so large was not traced.

@@ -32,7 +32,18 @@ Those fell on paper. None was built.
 The median took 1.8 s of CPU time, and the longest 78 s. Those codes are small, and have one round. The finder's surface codes over many rounds are in the bugs' entries.
 
 At 92643f1b, seeds 2000 to 2399 all got a rate, from 0.74 to 1.13 of the exact one, and all 400 intervals covered it. CI runs only 12 such circuits, and allows each four standard errors.
-At d234d478, after the last change to splitting, seeds 51000 to 51399 all got a rate, from 0.82 to 1.17 of the exact one. All 400 intervals covered it. The first 22 of those seeds had been started once before, and nothing was changed after seeing them.
+The check was repeated as the ranking of bursts changed, each time with fresh seeds. So was `bench/splitting.py hidden --models 200 --error 0.15`, which hides one harmful burst among 40,000, under `plain`. Only its seeds up to 23 were looked at while designing.
+
+| Commit | Check | First seed | Rates | Cover | Of the exact rate |
+|---|---|---|---|---|---|
+| d234d478 | `patches` | 51000 | 400 of 400 | 400 | 0.82 to 1.17 |
+| d234d478 | `hidden` | 52000 | 200 of 200 | 200 | 0.80 to 1.18 |
+| 1eb9620c | `patches`, stopped for the next change | 53000 and 53200 | 238 of 238 | 238 | Not summed up |
+| **7bb9bc55**, the last change to splitting | `patches` | 55000 | 400 of 400 | 400 | 0.71 to 1.15 |
+| 7bb9bc55 | `hidden` | 56000 | 200 of 200 | 200 | 0.77 to 1.17 |
+
+Before d234d478, `hidden` got through six seeds in 400 s. One of those was 100 times too low, and one took 997 s of CPU time.
+
 At 1659ec20, the three points of the manual's workload and the tutorial's six, run as a workload, all got rates. The tutorial's distances came out as 17.8, 19.7 and 24.6.
 Short buffers, and dropouts in surface codes, are still unchecked.
 
