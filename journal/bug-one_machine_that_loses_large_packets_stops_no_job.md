@@ -19,6 +19,7 @@
 **Test:** `tests/bugs/fixed/a_leader_that_loses_large_packets_stops_no_catalog.py`.
 
 **Cost:** Each look of a voter reads its own etcd's `/debug/vars`. An etcd without Raft's state on that page is never stopped. It was tried on 3.4.
+Congestion can look the same: with links of 1 Mbit/s and a job of 900 streams, a tester saw a leader stop in one of two runs, and blame the MTU. All served once the links were free.
 
 ## A job's generator
 

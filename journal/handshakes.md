@@ -34,3 +34,6 @@ Each loop now has a thread for them, from its first handshake on. That change wa
 
 At ded6176b, `night.toml` at scale 0.05 started twice on 25 nodes with TLS on four cores. Both times most nodes lost the quorum within 15 s. The first run was ended 30 s after the job's submission. In the second the quorum came and went,
 and the job of 30 s hadn't ended after five minutes. That settles nothing about handshakes: other work shared the cores, at a load average of 190 to 370 on 32, and the second run was at its memory limit of 16 GiB.
+
+A third run, at 1115b4cb and with `replicas = 5`, was no clearer. All 25 served while the job was queued, with 14 GiB in use. As it started, memory reached the limit of 16 GiB, and 19 nodes had no quorum 23 s later. The load average was about 150.
+So the loss repeats on a machine that is short of both memory and cores, but no run has separated it from that shortage, and no test pins it.
