@@ -22,7 +22,10 @@ std::string doubt_about_passes(const Model& model, uint64_t in_pass, uint64_t af
   // Without coordinates, the few detectors at one end may get a round of their own.
   const bool has_times = std::ranges::count(model.kind(own - 1, own).layers, 1) != 0;
   const bool joins_last_layers = has_times || (own + 1) * in_pass == model.first_detector(own, own);
-  if (is_circuit && after_loop == 0 && joins_last_layers)
+  // What follows the loop may also share the time of its last pass.
+  const bool ends_with_two_passes =
+      period != 0 && has_times && model.kind(own - 1, own).detectors >= 2 * in_pass + after_loop;
+  if (is_circuit && ((after_loop == 0 && joins_last_layers) || ends_with_two_passes))
     return fmt::format("this model has {} rounds, since it takes its loop's last pass for the readout", own);
   // The layer that closes a shot is no round, even if it is a whole one.
   const uint64_t closing = after_loop != 0 && after_loop % in_pass == 0 ? in_pass : 0;
