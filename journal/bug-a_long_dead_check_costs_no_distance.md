@@ -6,7 +6,7 @@
 [The first fix](bug-a_dead_ancilla_costs_no_distance.md) matched exactly, but each dead edge still weighed 2, so 16 rounds cost a whole error.
 
 **Fix:** Such a model gets [version 6](revised-models.md), with a trait that takes the 2 off every edge, as soft input does beside a leak. Changing version 4 was unsafe, since nodes of 0.3.0 decode that.
-`ensemble` then made more errors than `accurate`, such as 101 for 41, since its trials are union-find. It then had none in such a model, and [now has none near the check](bug-one_dead_check_costs_ensemble_none_of_its_gain.md). Gaps take the 2 off too, or they would miss a logical error that runs along the check.
+`ensemble` then made more errors than `accurate`, such as 101 for 41, since its trials are union-find. It then had none in such a model, and [now they only have no votes](bug-one_dead_check_costs_ensemble_none_of_its_gain.md). Gaps take the 2 off too, or they would miss a logical error that runs along the check.
 
 | Errors under `plain`, at d=5 | Before | Now | PyMatching |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-"""With a dead check, `ensemble` has its trials only elsewhere."""
+"""With a dead check, `ensemble` keeps its trials, which have no votes."""
 
 import re
 from pathlib import Path
@@ -11,7 +11,7 @@ from seamgrid import Decoder
 from seamgrid.circuits import error_model, modular_memory
 
 
-def test_its_trials_far_from_the_check_are_the_references(tmp_path: Path) -> None:
+def test_its_edges_are_the_references(tmp_path: Path) -> None:
     text = str(modular_memory(distance=5, rounds=10, p_bulk=0.002, p_seam=0.07))
     circuit = stim.Circuit(re.sub(r"(?m)^ *(?=MR[ (])", "X_ERROR(0.5) 50\n", text))
     model, events = error_model(circuit), circuit.compile_detector_sampler(seed=1).sample(300)
@@ -25,7 +25,7 @@ def test_its_trials_far_from_the_check_are_the_references(tmp_path: Path) -> Non
     assert not np.array_equal(first, refined)
 
 
-def test_none_along_it_adds_errors() -> None:
+def test_its_trials_along_the_check_add_no_errors() -> None:
     noise = {"after_clifford_depolarization": 0.004, "before_measure_flip_probability": 0.004}
     code = stim.Circuit.generated("repetition_code:memory", distance=7, rounds=100, **noise)
     circuit = stim.Circuit(str(code).replace("MR ", "X_ERROR(0.5) 5 \n MR "))

@@ -4,7 +4,6 @@
 #include "decode/ensemble/splicer.h"
 #include "decode/ensemble/trials.h"
 #include "decode/interruption.h"
-#include "decode/leaks.h"
 #include "decode/segment_steps.h"
 
 namespace seamgrid {
@@ -153,10 +152,7 @@ struct Ensemble::State {
   void retry(uint32_t observable, const Effort& effort, const Region& region) {
     const int64_t begin = std::max<int64_t>(region.begin - kSpareRounds, 0);
     free_edges(region, begin, std::min(region.end + kSpareRounds, graph->kinds.rounds()));
-    const auto bars = [&](SlabEdge at) {
-      return bars_trials(graph->model.model(), graph->kinds[at.round].edges[at.edge]);
-    };
-    if (freed.empty() || std::ranges::any_of(freed, bars)) return;
+    if (freed.empty()) return;
     splicer.start(*graph, observable, result, freed);
     trials.start(*graph, slab, begin, defects, splicer.known());
     for (int done = 0; done < effort.trials;) {

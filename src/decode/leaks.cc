@@ -23,8 +23,6 @@ bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts,
   return false;
 }
 
-bool bars_trials(const Model& model, const Edge& edge) {
-  return edge.weight <= kNearlyFree && matches_by_costs(model);
-}
+bool trials_vote(const Model& model) { return !matches_by_costs(model); }
 
 }  // namespace seamgrid

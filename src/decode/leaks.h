@@ -24,8 +24,7 @@ constexpr Weight weight_by_costs(Weight weight, bool is_guided) {
 /// Only a model of kRevisedVersion has any, and no program's.
 bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges = kLongLeak);
 
-/// The trials of `ensemble` are union-find, so along a dead check they would outvote a better result. A
-/// region that would free such an edge gets none.
-bool bars_trials(const Model& model, const Edge& edge);
+/// The trials of `ensemble` are union-find, so beside a dead check they would outvote a better result.
+bool trials_vote(const Model& model);
 
 }  // namespace seamgrid

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "decode/leaks.h"
+
 namespace seamgrid::ensemble {
 namespace {
 
@@ -77,7 +79,7 @@ void Splicer::add_trial(uint32_t first_round, RoundsView edges) {
   known_.toggle(edges_, kCandidate);
   uint64_t flips = do_freed_flip_ ? 1 : 0;
   for (const Id id : edges_) flips += flips_[id];
-  votes_[flips % 2]++;
+  if (trials_vote(graph_->model.model())) votes_[flips % 2]++;
   const int leader = has_rival_ && costs_[1] < costs_[0] ? 1 : 0;
   splice(leader);
   if (has_rival_) splice(1 - leader);

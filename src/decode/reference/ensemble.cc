@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "decode/leaks.h"
 #include "decode/reference/splicing.h"
 
 namespace seamgrid::reference {
@@ -162,7 +161,6 @@ class Refiner {
       if (edge.part == Part::kHeralds) heralds.insert(shifted);
       if (std::ranges::none_of(ends_of(graph_, place), [&](Vertex v) { return is_near(v, region); }))
         continue;
-      if (bars_trials(model_, edge)) return;
       fixed.erase(place);
       for (const Vertex v : ends_of(inner, shifted)) {
         if (!defects[index_of(edge.part)].insert(v).second) defects[index_of(edge.part)].erase(v);

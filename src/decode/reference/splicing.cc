@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "decode/leaks.h"
+
 namespace seamgrid::reference {
 namespace {
 
@@ -189,7 +191,7 @@ void Bests::splice(int k, const Edges& candidate) {
 }
 
 void Bests::add_trial(const Edges& candidate) {
-  votes_[flips(candidate) != flips(bests_[0]) ? 1 : 0]++;
+  if (trials_vote(model_)) votes_[flips(candidate) != flips(bests_[0]) ? 1 : 0]++;
   const int leader = costs_[1] < costs_[0] && bests_.size() == 2 ? 1 : 0;
   splice(leader, candidate);
   if (bests_.size() == 2) splice(1 - leader, candidate);
