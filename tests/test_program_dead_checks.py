@@ -118,3 +118,8 @@ print(sorted(edge for update in run for edge in update.edges.tolist()))
     program = sg.Program(blocks, after=AFTER, core=core)
     stored = edges_of(sg.Cluster(nodes.file).open_program("old", program), bits[:0])
     assert said == f"{stored}\n" != f"{edges_of(program.open(), bits)}\n"
+
+
+def test_it_has_no_rule_ensemble_either() -> None:
+    with pytest.raises(sg.Error, match="doesn't have the rule ensemble"):
+        sg.Program(blocks_of(0.45), after=AFTER).open(rule="ensemble")
