@@ -57,3 +57,15 @@ Every row with a fault held, but for one of fcde703c: with 60% of a machine's CP
 
 So streams of the first job passed 50 ms in three of the release's six runs, and in all six with the fixes. The stall comes 4 s into the job, and now 7 s.
 We infer, and didn't prove, that it is the journal's reserve. That is allocated once, is now larger, and on a disk in memory must be zeroed.
+
+## Near the end
+
+These turns are of c689fd7a and e5fb86a4, with no warm-up. Each ran the night as a sweep, in which nothing was refused, wrong, missing or over 50 ms. Then it ran two jobs with no fault, as above, whose drawing and checking are now charged to their user.
+
+| Turn | Median lag, ms | p99 lag, ms | Nodes, ns a defect | First job's longest wait, ms | Second job's | Its p99, ms | Wait for the host's cores, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 6.9, 7.9 | 14.2, 16.1 | 83.2, 96.4 | 56, 84 | 26, 24 | 13, 13 | 0.6, 6.2 |
+| 2 | 7.3, 7.5 | 14.8, 15.1 | 90.3, 93.3 | 67, 89 | 23, 20 | 13, 13 | 1.1, 0.7 |
+| 3 | 7.3, 7.6 | 14.8, 15.3 | 91.1, 96.5 | 60, 104 | 23, **136** | 13, 29 | 0.6, 2.2 |
+
+The sweep's nodes take 3 to 16% more CPU. In the last turn's second job, 86 streams passed 50 ms, which is unexplained. Every first job had streams over 50 ms, on both builds.
