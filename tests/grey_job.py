@@ -79,6 +79,8 @@ def main(fault: str, directory: Path) -> None:
         entry = {**SMALL, "distance": 9, "count": STREAMS, "rate": RATE, "stop_s": 10**6}
         job = Job(cluster, Sweep(directory, entry))
         job.wait_for_shots()
+        # A machine that was slow as the job began gets its share only later.
+        wait_until(lambda: any([GREY] == each["generators"][-1:] for each in job.fetch()["by_stream"]), 150)
         with FAULTS[fault](cluster, hosts):
             expect_to_go_on(cluster, 5)
             cluster.run("job", "cancel", job.id)
