@@ -80,7 +80,7 @@ def main(fault: str, directory: Path) -> None:
         job = Job(cluster, Sweep(directory, entry))
         job.wait_for_shots()
         # A machine that was slow as the job began gets its share only later.
-        wait_until(lambda: any([GREY] == each["generators"][-1:] for each in job.fetch()["by_stream"]), 150)
+        wait_until(lambda: any(each["generators"][-1:] == [GREY] for each in job.fetch()["by_stream"]), 150)
         with FAULTS[fault](cluster, hosts):
             expect_to_go_on(cluster, 5)
             cluster.run("job", "cancel", job.id)
