@@ -12,4 +12,4 @@ Choosing an edge's observables for each shot would need them in the stream and i
 
 **Test:** `test_an_erased_result_in_three_detectors_is_no_logical_error` and `test_what_cant_be_soft_is_refused`.
 
-**Cost:** Codes of distance 2 take no soft input. A stored stream of a circuit that is now refused still opens.
+**Cost:** Codes of distance 2 take no soft input. A stored stream of a circuit that is now refused still opens, but [takes no more](bug-a_stored_soft_stream_ignores_no_probability.md).

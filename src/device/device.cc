@@ -49,10 +49,12 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
 
   const auto readout =
       for_the_circuit([&] { return device::SoftReadout(circuit, *soft_dem, model, length); });
-  // An earlier release may have stored a stream of such a circuit, which must still open.
-  const std::optional<std::string>& flaw = readout.flaw();
-  if (flaw && (options.cluster == nullptr || !options.cluster->has_stream(options.stream)))
-    throw Error("the circuit: {}", *flaw);
+  // An earlier release may have stored a stream of such a circuit, which can be read, sealed and closed.
+  if (const std::optional<std::string>& flaw = readout.flaw()) {
+    refusal = "the circuit: " + *flaw;
+    if (options.cluster == nullptr || !options.cluster->has_stream(options.stream))
+      throw Error("{}", refusal);
+  }
   return open(readout.steer(model, options.rule.value_or(kDefaultRule), keeps_windows), readout.steps(),
               std::make_unique<device::SoftTape>(readout));
 }

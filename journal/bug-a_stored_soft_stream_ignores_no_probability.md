@@ -1,0 +1,13 @@
+# A stored soft stream silently ignored probabilities
+
+**Found by** a model that wrote none of the code, testing upgrades of soft devices.
+
+**How it showed.** 0.3.0 stored a soft stream of a circuit with two flips before a measurement, which is now refused. A new client resumed it without a word, and its new shots got other edges than 0.3.0 gave.
+
+**Cause.** Such a stream must open, so that it can be read. The refusal was skipped altogether, and the results that can't be soft kept the circuit's noise.
+
+**Fix.** It opens, and gives the refusal for any measurement, as a stored stream with a `rec` across its loop does. The stored shots keep their edges.
+
+**Test:** the script of this name. Without the fix it took 35 more shots.
+
+**Cost.** A shot that was under way must be sealed, and the rest go to a new stream. It isn't on a round's path.
