@@ -9,7 +9,7 @@ CLIENT = """
 import json, sys, numpy as np, seamgrid, stim
 file, name, until, other = sys.argv[1:]
 circuit = stim.Circuit.generated("repetition_code:memory", distance=5, rounds=30, before_round_data_depolarization=0.02)
-readout = f"X_ERROR(0.005) 1 3 5 7\\nTICK\\nX_ERROR(0.2) 3\\n" if other == "two" else "X_ERROR(0.005) 1 3 5 7\\n"
+readout = "X_ERROR(0.005) 1 3 5 7\\n" + ("X_ERROR(0.001) 1 3 5 7\\n" if other == "two" else "")
 circuit = stim.Circuit(str(circuit).replace("MR 1 3 5 7", readout + "MR 1 3 5 7"))
 shots = circuit.compile_sampler(seed=1).sample(40)
 device = seamgrid.Cluster(file).open_device(name, circuit, soft_readout=True)
