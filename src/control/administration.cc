@@ -101,15 +101,19 @@ Path Administration::renew_administrator(const Path& cluster_file) {
   const ClusterFile cluster = read_cluster_file(cluster_file);
   const User user{.name = std::string(kAdministratorName), .key_id = random_name()};
   const std::string certificate = issue_user_certificate(cluster, user);
-  Administration(cluster_file, cluster.nodes.front().id).change(AddUser{user.name, user.key_id});
+  or_better_admitted_node({cluster_file, cluster.nodes.front().id}).change(AddUser{user.name, user.key_id});
   Path file = CredentialFiles{cluster.credentials}.client();
   replace_file(file, bytes_of(certificate), 0600);
   return file;
 }
 
 Administration Administration::for_recovery(const Path& cluster_file) {
+  return or_better_admitted_node(Administration(cluster_file));
+}
+
+Administration Administration::or_better_admitted_node(Administration best) {
   constexpr size_t kMostTries = 10;
-  Administration best(cluster_file);
+  const Path cluster_file = best.path_;
   const ClusterFile cluster = best.cluster_;
   if (cluster.credentials.empty()) return best;
   // An old disk would give its etcd's report even to a machine that it never knew.

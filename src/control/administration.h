@@ -9,7 +9,7 @@ class Administration {
  public:
   explicit Administration(const Path& cluster_file);
 
-  /// Replaces the administrator's certificate, and returns its path. It speaks as the file's first node, so
+  /// Replaces the administrator's certificate, and returns its path. It speaks as one of the nodes, so
   /// the old certificate isn't needed.
   static Path renew_administrator(const Path& cluster_file);
 
@@ -50,6 +50,8 @@ class Administration {
  private:
   Catalog register_in_turn(const Member& member) const;
   Administration(const Path& cluster_file, NodeId as_node);
+  /// After a restore, the file may name nodes that the disks don't know.
+  static Administration or_better_admitted_node(Administration best);
 
   void wait_to_catch_up(NodeId id) const;
   void drain(const DrainNode& command) const;
