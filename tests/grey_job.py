@@ -69,6 +69,19 @@ def expect_to_go_on(cluster: Machines, seconds: int) -> None:
     wait_until(lambda: min(confirmed()) > goal, 90)
 
 
+def wait_for_grey_streams(job: Job) -> dict[int, int]:
+    """Gives each one's number of generators so far. If slow as the job began, it gets them only later."""
+    held: dict[int, int] = {}
+
+    def has_some() -> bool:
+        histories = [stream["generators"] for stream in job.fetch()["by_stream"]]
+        held.update({stream: len(each) for stream, each in enumerate(histories) if each[-1:] == [GREY]})
+        return bool(held)
+
+    wait_until(has_some, 150)
+    return held
+
+
 def main(fault: str, directory: Path) -> None:
     isolate()
     hosts = Namespaces(directory)
@@ -79,8 +92,7 @@ def main(fault: str, directory: Path) -> None:
         entry = {**SMALL, "distance": 9, "count": STREAMS, "rate": RATE, "stop_s": 10**6}
         job = Job(cluster, Sweep(directory, entry))
         job.wait_for_shots()
-        # A machine that was slow as the job began gets its share only later.
-        wait_until(lambda: any(each["generators"][-1:] == [GREY] for each in job.fetch()["by_stream"]), 150)
+        held = wait_for_grey_streams(job)
         with FAULTS[fault](cluster, hosts):
             expect_to_go_on(cluster, 5)
             cluster.run("job", "cancel", job.id)
@@ -88,7 +100,7 @@ def main(fault: str, directory: Path) -> None:
     finally:
         cluster.destroy()
     histories = [stream["generators"] for stream in report["by_stream"]]
-    assert any(GREY in history for history in histories), histories
+    assert all(len(histories[stream]) > length for stream, length in held.items()), (held, histories)
     assert [GREY] not in histories, histories
     assert not any(report[key] for key in ("wrong", "missing", "failures"))
 
