@@ -418,3 +418,36 @@ A model that wrote none of the code read the changes up to 8a1369e, and compared
 The other scripts that moved to `tests/bugs/fixed` are unchanged, and must now pass.
 
 Among the new tests, `test_a_job_that_has_its_room_back_*` checks nothing if a slow machine keeps its job stuck for over 30 s.
+
+## From fcde703c on
+
+A model that wrote none of the code read the changes up to 04d77c51, and fb4238f7. It compared the replaced scripts with their originals, and ran them and `a_large_call_waits_*` once each on 6484bd5e, where they passed.
+
+### Looser, narrower or reversed
+
+| Test | Verdict |
+|---|---|
+| `grey_job.py` | **Its timing changed after it failed.** It waits up to 150 s until the grey machine has a stream. That was at first looser, since a stream that came late needn't leave. Now every stream that the machine then held must leave, which is as strict or stricter. |
+| The replaced script `a_users_cores_bound_the_drawing_of_her_streams` | **Looser**. It leaves out the first 5 s, so it misses an overrun at the start. The original is back, unchanged, in `tests/bugs/timed/fixed`. It must pass there, but CI runs only the copy. |
+| `one_machine_that_loses_large_packets_stops_no_job` | Unchanged, and must now pass, but **it left CI** for `timed/fixed`. CI has a unit test, and a script for etcd's leader that may repeat its `submit`. |
+| `test_gaps_keep_to_their_users_memory` (fb4238f7) | **Narrower**. On two cores it keeps its 350 MiB, with 28 points for 26. It no longer runs with many threads for gaps. |
+| The replaced script `recover_gives_a_waiting_producer_the_best_copy` | **Its fault changed**, and it is as strict. Two disks go back whole, since known copies now wait for `recover`. Timing and assertions are the same. Its author saw the last one fail on f6cc9c6, twice of two. |
+| `test_a_bare_length_is_refused_if_*` | New since fcde703c, and then **reversed** for two endings, which must now give exact positions. It gained a shorter length, and lost the check of the circuit's own. |
+| `a_failed_start_makes_no_journal_a_copy`, `a_last_machine_that_never_came_*` | Unchanged, and **expected to fail again**, since their fixes lost rounds and were undone. The first fix's new unit test and its script for 0.2.0 went too, so nothing shows that release's case. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| The replaced script `a_workers_refused_call_is_saved_once` | As strict. Tries after the 100th wait for the consumer, but the first 100 don't. It still needs the exact shots and errors, and met 100 refusals. It doesn't assert that it met any, and nor did the original. |
+| `a_large_call_waits_for_another_shot_to_end` | Stricter. Its other shot has 450,000 rounds for 250,000, and the call must first be kept out. With 250,000 it isn't. |
+| `JobWaits.ForTheMajority…`, `Operations.KeepItThough…`, `LateWitnesses.FreeWhatAnEarlierRunSetAside` | Stricter. The disabled ones are enabled, and the first must also end its job, with few signs. The last replaces the script that only ran it. |
+| `labs/simulator.py`, `test_bug_scripts.py` | As strict. The first also finds a test that is now enabled, and still wants exactly one pass. The second adds `timed/fixed`. |
+| `KernelTest::result_of` | As strict. It follows `ensemble`, which has its trials beside a dead check again. |
+| `FileDiskTest.AKeptCopy…`, `crews.testing.h`, `bench/splitting.py`, and the simulators' helpers | As strict: signatures and added cases. The simulated etcd never reports an uncommitted entry, so no simulator covers a leader that steps down for one. |
+
+The other scripts that moved to `tests/bugs/fixed` are unchanged, and must now pass.
+
+No new test lacks an assertion. `one_pass_fewer_shifts_no_shot` and `a_closing_round_at_the_last_pass_time_*` pass on any refusal, and `an_earlier_releases_snapshot_*` on any failure to open the stream.
+That last script needs its kill to beat a note, so a slow machine may miss the case. `a_job_ends_while_three_voters_*` gives a job of 15 s only 75 s, and runs in CI.
+`the_administrator_is_renewed_*` repeats `recover` until it succeeds, so it judges only the renewal.
