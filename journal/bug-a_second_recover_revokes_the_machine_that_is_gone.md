@@ -1,9 +1,11 @@
-# A repeated `recover --gone` revokes nothing
+# A repeated `recover --gone` revoked nothing
 
-**Open.** A model that wrote none of the code found it, testing [the revocation](bug-one_recover_keeps_a_move_that_only_a_journal_has.md). Earlier releases' `recover` never revoked.
+**Found by** a model that wrote none of the code, testing [the revocation](bug-one_recover_keeps_a_move_that_only_a_journal_has.md). Earlier releases' `recover` never revoked.
 
-**How it shows, and why:** If the first run ends between its rebuild and the revocation, the machine is no member any more, so the second run passes over it. Its certificate still opens etcd. `machine remove ID` revokes it.
+**How it showed, and why.** If the first run ended between its rebuild and the revocation, the machine was no member any more, so the second run passed over it. Its certificate still opened etcd.
 
-**What a fix needs:** `recover` would count as work each id of `--gone` that has a certificate which isn't revoked. It was found too late to be built and tested.
+**Fix.** `recover` counts as work each id of `--gone` that the cluster file lacks, and whose certificate still works. A machine that the file lists is spared, since it may have been added after the backup.
 
-**Test:** `tests/bugs/open/a_second_recover_revokes_the_machine_that_is_gone.py`.
+**Test:** the script of this name, which failed without the fix.
+
+**Cost:** none measured. It isn't on a round's path.

@@ -111,6 +111,8 @@ int recover(const Options& options) {
     return 0;
   }
   if (report.rebuilt) print_catalog(*report.rebuilt);
+  if (!report.rebuilt && !report.left.empty())
+    fmt::print("The certificate of node {} is yet to be revoked.\n", fmt::join(report.left, ", "));
   if (!report.nameless.empty()) {
     fmt::print(
         "The streams with these ids are lost, since no copy names them; their rounds stay in the journals: "

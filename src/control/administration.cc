@@ -324,6 +324,11 @@ void Administration::see_off(NodeId id) const {
   wait_for("the voters to close its connections", [&] { return !status().voters_are_restarting(); });
 }
 
+bool Administration::has_valid_certificate(NodeId id, const Catalog& catalog) const {
+  return !std::ranges::all_of(serials_of_node(id, catalog),
+                              [&](const std::string& serial) { return catalog.revokes(serial); });
+}
+
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
 void Administration::wait_to_leave_etcd(NodeId id) const {
   const uint64_t removed_by = change(NoChange{}).revision;

@@ -38,6 +38,8 @@ class Administration {
   void remove_machine(NodeId id);
   /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
   void see_off(NodeId id) const;
+  /// Whether a certificate of that node is known, and `catalog` doesn't revoke it.
+  bool has_valid_certificate(NodeId id, const Catalog& catalog) const;
 
   /// For orders that aren't changes to the catalog.
   const ControlClient& client() const { return client_; }

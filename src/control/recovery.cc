@@ -514,7 +514,13 @@ RecoveryReport Recovery::examine() const {
     if (report.rebuilt ? report.rebuilt->catalog.members.contains(id) : was_added_since(now, id, node))
       report.added.push_back(id);
   }
-  note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
+  const Catalog& catalog = report.rebuilt ? report.rebuilt->catalog : now.catalog;
+  for (const NodeId id : gone_) {  // An earlier run may have ended between its rebuild and the revocation.
+    if (!is_member(id) && !catalog.members.contains(id) && !cluster_.cluster().members().contains(id) &&
+        cluster_.has_valid_certificate(id, catalog))
+      report.left.push_back(id);
+  }
+  note_doubts(now, catalog, report);
   note_given_up(now, report);
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);

@@ -24,7 +24,8 @@ struct RecoveryReport {
   std::vector<NodeId> added;
   /// Beside a sound catalog, the silent machines that would be among those.
   std::vector<NodeId> missing;
-  std::vector<NodeId> left;  ///< The members that are `gone`. Their certificates are revoked in the end.
+  /// Those of `gone` that are members, or whose certificates still work. Those are revoked in the end.
+  std::vector<NodeId> left;
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -39,7 +40,9 @@ struct RecoveryReport {
   RunsByJob runs_left_out;
 
   bool takes_in_added() const { return !added.empty() && absent.empty(); }
-  bool has_work() const { return rebuilt || takes_in_added() || !in_doubt.empty() || !given_up.empty(); }
+  bool has_work() const {
+    return rebuilt || takes_in_added() || !left.empty() || !in_doubt.empty() || !given_up.empty();
+  }
 };
 
 /// `unknown` has the answers of the machines that only the cluster file names. Adds them to `status`, and
