@@ -9,7 +9,7 @@
 | `ensemble` | 923 | 1,160 | |
 | The default | 552 | 710 | 673 |
 
-The two rows are of different shots or settings, so compare only within a row. From d=7 to 15, `ensemble` loses 8 to 28%. An inner dead check gains, and surface codes gain or stay within chance.
+The first row is the script's, and the second is from another run, so compare only within a row. From d=7 to 15, `ensemble` loses 8 to 28%. An inner dead check gains, and surface codes gain or stay within chance.
 
 **Cause,** inferred: models with a dead check are now matched exactly. Here union-find's own choice among many tied paths happened to beat matching.
 
