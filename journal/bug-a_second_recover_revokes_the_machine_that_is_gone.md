@@ -4,7 +4,9 @@
 
 **How it showed, and why.** If the first run ended between its rebuild and the revocation, the machine was no member any more, so the second run passed over it. Its certificate still opened etcd.
 
-**Fix.** `recover` counts as work each id of `--gone` that the cluster file lacks, and whose certificate still works. A machine that the file lists is spared, since it may have been added after the backup.
+**Fix.** `recover` counts as work each id of `--gone` whose certificate still works, unless the caller's cluster file or a running node's lists it, since it may have been added after the backup.
+
+**What failed.** The first version trusted the caller's file alone. With an old one it revoked a running machine, as `recover_revokes_no_machine_that_running_nodes_have_in_their_file` shows.
 
 **Test:** the script of this name, which failed without the fix.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It opens, and gives the refusal for any measurement, as a stored stream with a `rec` across its loop does. The stored shots keep their edges.
 
+**What failed.** The first version shared that stream's refusal, which also skips the check of a shot under way. So a refused circuit could shut out another's device, as `a_refused_circuit_takes_no_shot_under_way_from_its_device` shows. The script's first circuit had its larger flip last, which is no flaw, and is still taken.
+
 **Test:** the script of this name. Without the fix it took 35 more shots.
 
 **Cost.** A shot that was under way must be sealed, and the rest go to a new stream. It isn't on a round's path.

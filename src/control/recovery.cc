@@ -516,7 +516,11 @@ RecoveryReport Recovery::examine() const {
   }
   const Catalog& catalog = report.rebuilt ? report.rebuilt->catalog : now.catalog;
   for (const NodeId id : gone_) {  // An earlier run may have ended between its rebuild and the revocation.
-    if (!is_member(id) && !catalog.members.contains(id) && !cluster_.cluster().members().contains(id) &&
+    const bool is_listed = cluster_.cluster().members().contains(id) ||
+                           std::ranges::any_of(now.nodes | std::views::values, [&](const auto& node) {
+                             return node.reply && std::ranges::count(node.reply->listed, id) != 0;
+                           });
+    if (!is_member(id) && !catalog.members.contains(id) && !is_listed &&
         cluster_.has_valid_certificate(id, catalog))
       report.left.push_back(id);
   }

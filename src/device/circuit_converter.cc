@@ -74,6 +74,7 @@ CircuitConverter::CircuitConverter(ShotSteps steps, const Model& model, Round sh
 
 void CircuitConverter::check_takes_any() const {
   if (!refusal_.empty()) throw Error("{}", refusal_);
+  if (!flaw_.empty()) throw Error("{}", flaw_);
 }
 
 void CircuitConverter::check_row_width(uint64_t width) const {

@@ -14,6 +14,8 @@ class CircuitConverter final : public Converter {
   CircuitConverter(ShotSteps steps, const Model& model, Round shot_length, std::unique_ptr<SoftTape> soft);
   /// Unless this is empty, it throws it for any measurements, and so needs no steps that fit the stream.
   void refuse_all(std::string refusal) { refusal_ = std::move(refusal); }
+  /// The same for steps that do fit, so that a shot under way is still checked, and can be sealed.
+  void refuse_more(std::string flaw) { flaw_ = std::move(flaw); }
 
   // As in `Device`.
   void append(const Measurements& piece, Outbox& outbox);
@@ -48,6 +50,7 @@ class CircuitConverter final : public Converter {
   std::map<Round, Words> early_finals_;
   Words all_observables_;
   std::string refusal_;
+  std::string flaw_;
 
   Tape tape_;
   const std::unique_ptr<SoftTape> soft_;

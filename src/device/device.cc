@@ -33,6 +33,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
     device::refuse_unless_stored(options.cluster, options.stream, model, length, refusal);
     length = model.source_length();
   }
+  std::string flaw;
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
@@ -41,6 +42,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
                                   /*is_circuit=*/true);
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);
+    converter->refuse_more(flaw);
     return std::make_unique<device::Core>(decoded, options, std::move(converter),
                                           device::make_circuit_interpreter(model, moves_recs));
   };
@@ -50,10 +52,9 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
   const auto readout =
       for_the_circuit([&] { return device::SoftReadout(circuit, *soft_dem, model, length); });
   // An earlier release may have stored a stream of such a circuit, which can be read, sealed and closed.
-  if (const std::optional<std::string>& flaw = readout.flaw()) {
-    refusal = "the circuit: " + *flaw;
-    if (options.cluster == nullptr || !options.cluster->has_stream(options.stream))
-      throw Error("{}", refusal);
+  if (const std::optional<std::string>& found = readout.flaw()) {
+    flaw = "the circuit: " + *found;
+    if (options.cluster == nullptr || !options.cluster->has_stream(options.stream)) throw Error("{}", flaw);
   }
   return open(readout.steer(model, options.rule.value_or(kDefaultRule), keeps_windows), readout.steps(),
               std::make_unique<device::SoftTape>(readout));
