@@ -1252,3 +1252,53 @@ Run w3 had only jobs. In all, 23 jobs, 19 extensions and 21 jobs of splitting ha
 The program's was almost surely the harness: the same lane was silent for 103 s, and compiled programs for 78 of them.
 
 Not traced: a program without an update for 28 s in w1, and one refusal of a valid certificate in p3. Not reached: a single stream's bound, the bounds on undecoded bytes, and restores of only a majority.
+
+## The record at c75cfea7
+
+By a model that wrote none of the code, on unchanged programs. **It found no loss and no wrong answer.** The method, harness and seeds are those of [the record at fcde703c](#the-record-at-fcde703c).
+All 24 runs were started as one set, five to seven at a time, and took 17 minutes. None was repeated or cut short. **The set's own verdict was a failure, since the checker crashed on d1** (below).
+They had 12 cores of a busy machine (load about 200), which other work ran out of memory for some minutes (load 840). No time was judged.
+
+| Run | Nodes, replicas, racks | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| b2 | 3, all | 13 | 53 | 38,232 | 106 | Held. One seal was queried. |
+| d1 | 3, all | 24 | 118 | 69,229 | 357 | The checker crashed. Mended, it passed the same record. |
+| f1 | 3, all | 28 | 47 | 40,936 | 121 | Held |
+| k1 | 9, 3, 3 | 29 | 54 | 32,037 | 108 | Held |
+| k2 | 10, 5, 5 | 32 | 37 | 32,227 | 97 | Held |
+| m1 | 3, all | 45 | 61 | 37,382 | 130 | Held |
+| n1 | 3, all | 29 | 56 | 42,401 | 108 | Held |
+| p2 | 3, all | 28 | 40 | 6,892 | 59 | Held |
+| p3 | 5, all | 15 | 44 | 4,563 | 40 | Held |
+| r9 | 5, all | 35 | 91 | 38,499 | 172 | Held |
+| u1 | 3, all | 22 | 59 | 26,083 | 111 | Held |
+| u2 | 5, 3 | 32 | 64 | 34,946 | 127 | Held |
+| u3 | 3, all | 22 | 58 | 30,358 | 87 | Held |
+| u4 | 6, 3, 3 | 24 | 49 | 30,532 | 64 | Held |
+| w1 | 3, all | 26 | 100 | 44,017 | 216 | Held |
+| w3 | 3, all | 34 | 0 | 0 | 0 | Held |
+| y1 | 3, all | 33 | 64 | 23,849 | 239 | Held |
+| y3 | 3, all | 12 | 49 | 32,426 | 111 | Held |
+| Sum | | 483 | 1,044 | 564,609 | 2,253 | |
+
+Run w3 had only jobs. In all, 27 jobs, 45 timed jobs, 2 sweeps and 33 jobs of splitting had their undisturbed counts, and 24 extensions and 5 killed sweeps had exactly their shots. Four jobs of splitting through an upgrade were within a third.
+
+| Other runs | What | Result |
+|---|---|---|
+| g5 | Forced grids, each round compared with `ShotDecoder`: 69 faults, 4,015,791 rounds | Held |
+| c1b | The same on one node, mostly without grids: 39 faults, 1,274,419 rounds | Held |
+| c2 | Paused clients: 39 faults, 834,618 rounds | Held |
+| c3 | Grids of up to 6 units: 88 faults, 719,894 rounds | Held. Two streams waited 6 and 11 s, much as in the last record. |
+| s1 | Six restores of all nodes: 5,585 corrections, 2,891 devices' shots and a job | Held |
+| l1 | Four lasting faults, with six kinds of request each | Held |
+
+**What was flagged**
+- **d1: the checker's own bug.** A sealed shot came first from `read_shots`, which gave the checker no length, and then again from `read`. A copy that takes the length from the second reading found nothing wrong.
+- **b2: a seal with no fault in force.** It was right: the producer had sent nothing for 27 s while the machine stalled, and its acknowledged rounds were corrected. In that stall the nodes missed each other, and took 54 s to be whole.
+- **Other silences over 25 s,** up to 99 s. In u2 a new client was refused a stream in mid-upgrade, and in y1 a user was at her bound. The rest were of programs whose restarted clients spent much of that time compiling. Only one was traced in full.
+- **Seven refusals of a valid user's certificate,** in the nodes' logs of d1, f1, m1 and p3. Each came within 0.2 s of a node's start, probably before an empty or foreign disk had the catalog. No command reported one.
+- **Four times a node kept a copy of its journal aside,** after an old, truncated or damaged disk, in d1, k2 and w1. Nothing was missing from the record. Why wasn't traced.
+
+Of 56 errors planted in d1's record the mended checker saw 53, and missed three lost cursors. It still lets gaps of NaN pass, and doesn't judge silences or queried seals.
+
+Not reached: a single stream's bound, the bounds on undecoded bytes, restores of only a majority, and wrong clocks in etcd or in files' times. No run was added for the fixes since fcde703c, such as those to `recover`, dead checks and shrunken disks.
