@@ -1302,3 +1302,59 @@ Run w3 had only jobs. In all, 27 jobs, 45 timed jobs, 2 sweeps and 33 jobs of sp
 Of 56 errors planted in d1's record the mended checker saw 53, and missed three lost cursors. It still lets gaps of NaN pass, and doesn't judge silences or queried seals.
 
 Not reached: a single stream's bound, the bounds on undecoded bytes, restores of only a majority, and wrong clocks in etcd or in files' times. No run was added for the fixes since fcde703c, such as those to `recover`, dead checks and shrunken disks.
+
+## The record after the last fix, at 0b79920a
+
+Two small fixes followed the record above, so its whole set ran once more on the last product code, on 16 cores of a busy machine. The harness and checker were unchanged, and an author started them. No run was repeated or cut short.
+**It found no loss. One shot of 682,922 was flagged, so the set's own verdict was a failure.**
+
+| Run | Nodes, replicas, racks | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| b2 | 3, all | 32 | 142 | 95,268 | 349 | Held |
+| d1 | 3, all | 22 | 120 | 64,164 | 369 | Held |
+| f1 | 3, all | 29 | 52 | 50,821 | 140 | Held |
+| k1 | 9, 3, 3 | 35 | 80 | 43,549 | 197 | Held |
+| k2 | 10, 5, 5 | 46 | 44 | 41,003 | 98 | Held |
+| m1 | 3, all | 45 | 73 | 40,975 | 174 | Held |
+| n1 | 3, all | 31 | 58 | 40,878 | 118 | Held |
+| p2 | 3, all | 31 | 41 | 7,003 | 54 | Held |
+| p3 | 5, all | 16 | 43 | 4,336 | 45 | Held |
+| r9 | 5, all | 47 | 105 | 41,156 | 208 | Held |
+| u1 | 3, all | 31 | 62 | 31,808 | 141 | Held |
+| u2 | 5, 3 | 38 | 67 | 38,156 | 183 | Held |
+| u3 | 3, all | 34 | 62 | 42,919 | 114 | Held |
+| u4 | 6, 3, 3 | 31 | 54 | 40,313 | 93 | **One shot flagged** |
+| w1 | 3, all | 26 | 98 | 38,003 | 222 | Held |
+| w3 | 3, all | 36 | 0 | 0 | 0 | Held |
+| y1 | 3, all | 35 | 63 | 35,726 | 272 | Held |
+| y3 | 3, all | 12 | 39 | 26,844 | 99 | Held |
+| Sum | | 577 | 1,203 | 682,922 | 2,876 | |
+
+| Other runs | What | Result |
+|---|---|---|
+| g5, c1b, c2, c3 | Long windows and grids: 69, 39, 39 and 86 faults, and 8,693,470 rounds in all | Held |
+| s1, l1 | Restores of all nodes, and four lasting faults | Held |
+
+**The flagged shot,** in an upgrade, was of an endless soft stream. Its edges and observable differed from those of a device in process. The raw record wasn't kept, so **its cause isn't proved.**
+The checker judges a stream by the release whose client first logged opening it. The likely story is that a client of 0.3.0 made the stream, and was killed before it logged that. The shot's producer was one of the first after a kill, as the clients were upgraded.
+Such a stream keeps 0.3.0's model, as it should. With that circuit and those options, 3,000 shots from a new client gave:
+
+| Shots with other edges than | A new device in process | 0.3.0's |
+|---|---|---|
+| A stream that the new client made | 0 | 183 |
+| An empty stream that 0.3.0 had made | 183 | 0 |
+
+## Other checks of the last code
+
+| Check | Commit | Result |
+|---|---|---|
+| `night.toml` as a job on five nodes with TLS, at full scale for 50 s, undisturbed and then with faults. Two nodes were killed, one lost its disk, and later all processes were killed at once. | 0b79920a | The same counts at all 391 points: 1,496,229 shots and 73,277 errors. So too at scale 0.3 for 70 s. The kills lost no unsynced writes. |
+| `scripts/upgrade-test`, from c689fd7a and 843e18f | 0b79920a | Neither lost anything. |
+| The 124 scripts of 0.3.0's bugs | c75cfea7 | 121 passed, and 122 of their controls. The other three are [replaced](changed-tests.md), and fail in their set-up. |
+| The 65 checks of earlier releases | c75cfea7 | All passed. |
+| The 154 scripts of earlier bugs | c75cfea7 | 146 passed. Two are replaced, and fail in their set-up. Six failed while the machine was out of memory, at a load of up to 840. |
+| Those six again | 0b79920a | Three passed. Two were killed by a memory limit that they shared, and passed alone. The last is below. |
+| The whole CI | edc93613 | Stopped in that same shortage of memory, with 13 failures among its first 103 entries. |
+
+`a_majority_resumes_though_one_missed_a_replacement` failed twice under load, and passed three of three alone. With six at once on two cores, none passed, at 0b79920a or at fcde703c.
+The returning node's etcd ends at once. We infer that it had [lost its vote](bug-a_majority_resumes_though_one_lost_its_vote.md) during the slow replacement, which is an open bug.

@@ -6,6 +6,7 @@ Seeds 0 to 9,999 of `Operations.KeepEveryPromise`, once at each commit. Every fa
 |---|---|---|
 | ded6176b | 7 | 2369, 3619, 5719, 7188, 7988, 9759, 9879: [a move stayed stuck as a drain began](bug-a_drain_lowers_the_voters_only_once_its_streams_have_moved.md). |
 | 2913d938 | 4 | Below. |
+| c75cfea7 | 0 | One later commit changed `recover --gone` and soft devices. |
 
 The second run had 5,386 drains, 6,280 replacements (1,852 that a node missed), 2,881 stuck moves, 5,050 clusters of unequal racks and 12,311 power losses on all.
 
