@@ -1354,7 +1354,7 @@ Such a stream keeps 0.3.0's model, as it should. With that circuit and those opt
 | The 65 checks of earlier releases | c75cfea7 | All passed. |
 | The 154 scripts of earlier bugs | c75cfea7 | 146 passed. Two are replaced, and fail in their set-up. Six failed while the machine was out of memory, at a load of up to 840. |
 | Those six again | 0b79920a | Three passed. Two were killed by a memory limit that they shared, and passed alone. The last is below. |
-| The whole CI | edc93613 | Stopped in that same shortage of memory, with 13 failures among its first 103 entries. |
+| The whole CI | edc93613 | Stopped in that same shortage of memory, with 13 failures among its first 103 entries, and more as it was stopped. |
 
 `a_majority_resumes_though_one_missed_a_replacement` failed twice under load, and passed three of three alone. With six at once on two cores, none passed, at 0b79920a or at fcde703c.
 The returning node's etcd ends at once. We infer that it had [lost its vote](bug-a_majority_resumes_though_one_lost_its_vote.md) during the slow replacement, which is an open bug.
