@@ -80,11 +80,17 @@ def test_a_sealed_shots_refusal_isnt_the_next_ones(make_cluster: Callable[..., C
             producer.flush(120),
         )
     producer.seal()
-    producer.append(np.zeros(800, bool))
-    with contextlib.suppress(TimeoutError):  # It may wait for a reader, but it isn't hopeless.
-        producer.flush(0.5)
-    nodes.run("user", "limit", "default", "--unread_mib", 100)
-    producer.flush(120)
+
+    def go_on() -> None:
+        producer.append(np.zeros(800, bool))
+        producer.flush(120)
+
+    with ThreadPoolExecutor() as pool:
+        next_shot = pool.submit(go_on)
+        with contextlib.suppress(TimeoutError):  # Either call may wait for a reader, but isn't hopeless.
+            next_shot.result(0.5)
+        nodes.run("user", "limit", "default", "--unread_mib", 100)
+        next_shot.result()
 
 
 def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:
