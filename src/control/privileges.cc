@@ -62,21 +62,27 @@ void check_is_for_a_node(const Path& directory) {
   }
 }
 
-/// Copies that root has restored into the directory are root's.
+/// Copies that root has restored into the directory are root's. A change of owner must neither make the
+/// journal look like a copy nor hide that it is one. See log/storage/copy_marks.h.
 bool hand_over(const Path& directory, const Account& account) {
+  const auto time = [](const timespec& stamp) { return std::pair(stamp.tv_sec, stamp.tv_nsec); };
+  struct stat mark {};
+  lstat((directory / "journal/mark").c_str(), &mark);
+  std::vector<Path> as_written;
   const auto give = [&](const Path& path) {
-    // A needless change would make the journal look like a copy.
     struct stat status {};
     if (lstat(path.c_str(), &status) == 0 && status.st_uid == account.user) return true;
-    if (lchown(path.c_str(), account.user, account.group) != 0) return false;
-    // So would this one, unless a segment's two times stay equal.
-    if (path.extension() == ".segment" && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
-        status.st_ctim.tv_nsec == status.st_mtim.tv_nsec)
-      utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
-    return true;
+    if (path.extension() == ".segment" &&
+        std::max(time(status.st_ctim), time(mark.st_ctim)) == time(status.st_mtim))
+      as_written.push_back(path);
+    return lchown(path.c_str(), account.user, account.group) == 0;
   };
   // Only the link that root has named is followed. Those inside may be the user's.
-  return give(directory / ".") && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
+  const bool is_given =
+      give(directory / ".") && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
+  // Last of all, so that the mark hasn't changed after them.
+  for (const Path& segment : as_written) utimensat(AT_FDCWD, segment.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  return is_given;
 }
 
 std::vector<Path> libraries_hidden_from(const Account& account) {
