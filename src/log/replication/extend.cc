@@ -83,6 +83,8 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   if (adopts) {
     SG_CHECK(replica.end() >= excerpt.base && replica.end() <= last);
     replica.votes.accepted = excerpt.epoch;
+    // A lost replica copies logs before it takes promises, and the source may be gone by then.
+    replica.votes.promised = std::max(replica.votes.promised, excerpt.epoch);
     store.note_change(replica);
   }
   if (adopts || truncates) store.save_state(replica);

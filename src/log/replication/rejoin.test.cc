@@ -186,6 +186,24 @@ TEST_F(RejoinTest, OnAnOperatorsOrderGoesOnFromTheBestThatAnyDiskHolds) {
   EXPECT_EQ(reopen(), 21U);
 }
 
+TEST_F(RejoinTest, OldDisksServeALogWhoseSourceLeftBeforeTheOperatorsOrder) {
+  ASSERT_TRUE(append(7));
+  std::vector<Platter> backup = back_up();
+  ASSERT_EQ(reopen(), 7U);
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  ASSERT_TRUE(levels());
+  nodes[2].crash();
+  backup[2] = nodes[2].platter;
+  restore(backup);
+  ASSERT_TRUE(world.run_until(5s, [&] { return view(0).end.round == 14 && view(1).end.round == 14; }));
+  restart_with(2, {});
+  world.run_for(2s);
+  accept_losses();
+  ASSERT_EQ(reopen(), 14U);
+  EXPECT_TRUE(append(7));
+}
+
 TEST_F(RejoinTest, AVoteCastBeforeAWipeNoLongerCounts) {
   cut_off_clients(0);
   cut_off_clients(2);

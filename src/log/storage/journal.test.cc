@@ -57,6 +57,15 @@ TEST_F(JournalTest, ReplaysWhatWasSynced) {
   }
 }
 
+TEST_F(JournalTest, RaisesAPromiseThatAnEarlierReleaseLeftBelowTheAcceptedEpoch) {
+  Replica& replica = *store.find(1);
+  replica.votes.promised = {.generation = 1, .owner = 8};
+  replica.votes.accepted = {.generation = 2, .owner = 7};
+  store.save_state(replica);
+  sync();
+  EXPECT_EQ(replay().replicas.at(1).votes.promised, replica.votes.accepted);
+}
+
 TEST_F(JournalTest, ARenumberedStreamKeepsItsEntriesWhileSegmentsGo) {
   for (int i = 0; i < 20; ++i) append(1);
   const Mark end = store.find(1)->mark_at(20);

@@ -168,6 +168,8 @@ class Replayer {
     const StateRecord& state = *pieces.state;
     Replica& replica = result_.replicas.try_emplace(id, id, state.start).first->second;
     replica.votes = state.votes;
+    // Releases before 0.4.0 could save a lesser promise, under which nobody can write.
+    replica.votes.promised = std::max(state.votes.promised, state.votes.accepted);
     replica.label = state.label;
     replica.model_runs = state.model_runs;
     replica.standing = state.lost ? Standing::kLost : Standing::kRestarted;
