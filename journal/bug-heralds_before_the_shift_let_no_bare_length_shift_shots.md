@@ -1,11 +1,30 @@
 # Early heralds let a bare length shift shots
 
-**Open.** A model that wrote none of the code found it, testing the refusal of doubtful lengths. 0.3.0 has it too.
+**Found by:** a model that wrote none of the code, testing the refusal of doubtful lengths. 0.3.0 has it too.
 
-**How it shows.** The loop declares a herald before its `SHIFT_COORDS`, and the readout has the last pass's time. `rounds_per_shot=40` is taken, and every shot is shifted. It struck 8 of 800 random circuits, all of that kind.
+**How it showed.** The loop declares a herald before its `SHIFT_COORDS`, and the readout has the last pass's time. `rounds_per_shot=40` was taken, and every shot was shifted.
 
-**Cause,** by reading: the last pass's heralds belong to the round before. So the model's last round has fewer detectors than the check for a joined round expects.
+**Cause.** The last pass's heralds belong to the layer before. So the model's last round had fewer detectors than [the check for a joined round](bug-one_pass_fewer_shifts_no_shot.md) expected.
+Generated circuits showed the mirror image. If nothing precedes the loop and the readout has a time of its own, the first heralds are a round by themselves, and the model has one too many.
 
-**Why it stays.** Testers broke three versions of that check, twice by its refusing right programs. A fourth could have had no tester. It might compare with the detectors that the last time has, beyond those after the loop.
+**Fix.** A bare number is refused if the last layer holds all of the last pass's checks, unless a first round of heralds makes up for that. It is also refused if the first round and the layer before the readout are the two pieces of one pass.
 
-**Test:** the script of this name, in `tests/bugs/open`.
+| Of 6,000 generated repetition codes, those whose bare length was taken | Now refused | Still taken |
+|---|---|---|
+| The model has the circuit's rounds | 0 | 3,897 |
+| It has one fewer | 349 | 35 |
+| It has one more | 272 | 333 |
+
+They vary the order of heralds, checks and shift, the head and the readout. Stim's circuits, the built-in ones and 150 other surface codes are taken as before.
+
+**What failed.** Two first versions refused 35 and 59 right lengths, by taking a perfect first round for heralds or the reverse. A rule for heralds at the very end proved idle, since an edge then skips their time, which so is no time.
+
+**Tests.** The script, and `test_early_heralds_refuse_a_bare_length_just_where_it_would_shift_shots`.
+
+**Cost.** A bare number that counted such a model's own rounds is refused too, unless the stream has that length.
+
+## What remains
+
+Of the 368 that are still taken, 220 have one check or a perfect readout, where a lone check looks like a herald. The others have a layer outside the loop's passes: first heralds with a time of their own, or a piece of a pass after a whole first round. Like a perfect closing round, that is a round for one user and none for another,
+and the manual says that the number counts the model's rounds. So a refusal would stop right programs.
+`tests/bugs/open/a_layer_before_the_loop_lets_no_bare_length_shift_shots.py` shows it.

@@ -130,3 +130,40 @@ def test_a_bare_length_is_refused_if_the_last_pass_is_taken_for_the_readout(
         else:  # The model has a round for each pass.
             assert shots_at(passes, circuit) == (3, 0)
     assert shots_at(sg.Model.from_stim_circuit(long).rounds, long) == (3, 0)
+
+
+def heralded_chain(passes: int, first_round: bool, readout_time: int, erasure: float) -> stim.Circuit:
+    """Each pass declares its herald before its `SHIFT_COORDS`."""
+    checks = " ".join(f"Z{i}*Z{i + 1}" for i in range(4))
+    noise, head = "X_ERROR(0.01) 0 1 2 3 4\n", f"MPP {checks}\n"
+    if first_round:
+        head = f"{noise}MPP(0.01) {checks}\n" + "".join(f"DETECTOR({i}, 0) rec[{i - 4}]\n" for i in range(4))
+    body = f"{noise}HERALDED_ERASE({erasure}) 2\nDETECTOR(9, 0) rec[-1]\nSHIFT_COORDS(0, 1)\n"
+    body += f"MPP(0.01) {checks}\n"
+    body += "".join(f"DETECTOR({i}, 0) rec[{i - 4}] rec[{i - 9}]\n" for i in range(4))
+    end = "".join(f"DETECTOR({i}, {readout_time}) rec[{i - 4}] rec[{i - 8}]\n" for i in range(4))
+    return stim.Circuit(
+        f"{head}REPEAT {passes} {{\n{body}}}\nMPP {checks}\n{end}M 0\nOBSERVABLE_INCLUDE(0) rec[-1]"
+    )
+
+
+@pytest.mark.parametrize("erasure", [0.01, 0])
+@pytest.mark.parametrize(
+    ("first_round", "readout_time", "refusal"),
+    [(True, 1, ""), (True, 0, "last pass for the readout"), (False, 1, "piece of a pass"), (False, 0, "")],
+)
+def test_early_heralds_refuse_a_bare_length_just_where_it_would_shift_shots(
+    cluster_file: Path, first_round: bool, readout_time: int, refusal: str, erasure: float
+) -> None:
+    short, long = (heralded_chain(n - first_round, first_round, readout_time, erasure) for n in (20, 40))
+    client, rounds = sg.Cluster(cluster_file), sg.Model.from_stim_circuit(long).rounds
+    assert (rounds != 40) == bool(refusal)
+    for opening in client.open_device, client.open_producer:
+        if refusal:
+            with pytest.raises(sg.Error, match=refusal):
+                opening(uuid.uuid4().hex, short, rounds_per_shot=40)
+        else:
+            opening(uuid.uuid4().hex, short, rounds_per_shot=40)
+    device = sg.Device(short, rounds_per_shot=rounds if refusal else 40)
+    device.append_measurements(long.compile_sampler(seed=1).sample(3).ravel())
+    assert tuple(device.position) == (3, 0)

@@ -8,6 +8,35 @@
 namespace seamgrid::device {
 namespace {
 
+/// Whether one of these detectors of a round can fire, and isn't a herald.
+bool has_check(const RoundKind& kind, DetectorIndex begin, DetectorIndex end) {
+  for (DetectorIndex each = begin; each < end; each++) {
+    if (kind.part_of(each) != Part::kHeralds && kind.defect_chances[each] != 0) return true;
+  }
+  return false;
+}
+
+/// The rounds that a model with times and a period gains or loses because a pass has two times, as when its
+/// heralds come before its SHIFT_COORDS.
+int rounds_gained_by_split_passes(const Model& model, uint64_t in_pass, uint64_t after_loop) {
+  const Round own = model.source_length();
+  const RoundKind& first = model.kind(0, own);
+  const RoundKind& last = model.kind(own - 1, own);
+  if (after_loop > last.detectors) return 0;
+  const uint64_t loop_end = last.detectors - after_loop;
+  const uint64_t last_layer = std::ranges::count(last.layers, 0);
+  // The first pass's early piece is a round, and so is the last one's late piece.
+  if (loop_end <= last_layer) return loop_end != 0 && first.detectors + loop_end == in_pass ? 1 : 0;
+
+  const bool checks_join_readout = loop_end >= in_pass && has_check(last, last_layer, loop_end) &&
+                                   !has_check(last, loop_end - in_pass, last_layer);
+  // A first round of heralds makes up for that. The checks of a perfect round never fire, but count.
+  const auto silent = [](const RoundKind& kind) { return std::ranges::count(kind.defect_chances, 0); };
+  const bool starts_with_heralds =
+      !has_check(first, 0, first.detectors) && silent(first) <= silent(model.kind(model.folding().head, own));
+  return checks_join_readout && !starts_with_heralds ? -1 : 0;
+}
+
 /// Empty if the loop's user and the model count alike.
 std::string doubt_about_passes(const Model& model, uint64_t in_pass, uint64_t after_loop, bool is_circuit) {
   const auto [head, period, tail] = model.folding();
@@ -25,8 +54,12 @@ std::string doubt_about_passes(const Model& model, uint64_t in_pass, uint64_t af
   // What follows the loop may also share the time of its last pass.
   const bool ends_with_two_passes =
       period != 0 && has_times && model.kind(own - 1, own).detectors >= 2 * in_pass + after_loop;
-  if (is_circuit && ((after_loop == 0 && joins_last_layers) || ends_with_two_passes))
+  const int gained =
+      is_circuit && period != 0 && has_times ? rounds_gained_by_split_passes(model, in_pass, after_loop) : 0;
+  if (is_circuit && ((after_loop == 0 && joins_last_layers) || ends_with_two_passes || gained < 0))
     return fmt::format("this model has {} rounds, since it takes its loop's last pass for the readout", own);
+  if (gained > 0)
+    return fmt::format("this model has {} rounds, since it takes a piece of a pass for a round", own);
   // The layer that closes a shot is no round, even if it is a whole one.
   const uint64_t closing = after_loop != 0 && after_loop % in_pass == 0 ? in_pass : 0;
   const Round filled = (model.first_detector(own, own) - closing + in_pass / 2) / in_pass;
