@@ -30,11 +30,8 @@ bool waits_long_enough(const Effects& first, const Effects& now) {
   });
 }
 
-Model model_with(const CompiledProgram& program, const CoverErrors& errors,
-                 const std::vector<bool>& is_split) {
-  const Cover& cover = program.cover;
-  return model_of(cover, find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers,
-                                    Edition::kCurrent, cover.twins, is_split))
+Model model_with(const CompiledProgram& program, const Kinds& kinds) {
+  return model_of(program.cover, kinds)
       .with_windowing(program.model.windowing())
       .steered(Steering::kWeightsAndSlot);
 }
@@ -61,18 +58,24 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
     }
   }
   if (has_all && edges == graph.edges.size()) {
-    Model model = model_with(program, errors, {});
+    const auto kinds_with = [&](const std::vector<bool>& is_split) {
+      return find_kinds(errors.dem, ObservableSets(), graph, cover.layers, Edition::kCurrent, cover.twins,
+                        is_split);
+    };
+    Kinds kinds = kinds_with({});
+    Model model = model_with(program, kinds);
     // Which edges are split depends on the noise, and a run can't change that.
-    if (!has_same_edges(program.model, model)) model = model_with(program, errors, cover.is_split);
+    if (!has_same_edges(program.model, model))
+      model = model_with(program, kinds = kinds_with(cover.is_split));
     if (has_same_edges(program.model, model)) {
       program.check_joins(model);
-      const Effects effects = find_effects({cover, std::move(errors), model}, program.frames);
+      const Effects effects = find_effects({cover, std::move(errors), model, kinds.scale}, program.frames);
       if (effects.constants != program.effects.constants)
         throw Error(
             "the new noise takes an error that flips no detector across 0.5. Give that a block of its own");
       auto changes = find_changes(cover, program.frames, program.effects, effects);
       if (std::ranges::all_of(changes, std::ranges::empty) || waits_long_enough(program.effects, effects))
-        return {std::move(blocks), model, std::move(changes)};
+        return {std::move(blocks), model, kinds.scale, std::move(changes)};
     }
   }
   throw Error(
