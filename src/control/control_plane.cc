@@ -93,7 +93,7 @@ class ControlPlane::State {
 
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     try {
-      if (has_credentials_) return identify_caller(catalog, peer_name, heard_of_.get());
+      if (has_credentials_) return identify_caller(catalog, peer_name, heard_of_.get(), has_read_catalog_);
       if (access_.admits(peer_name)) return {Caller::Role::kNode, std::string(kDefaultUser)};
       throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
                   unix_user_name(access_.owner));

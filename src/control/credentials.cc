@@ -161,12 +161,14 @@ ShutOutNames shut_out_names(const Catalog& catalog) {
   return names;
 }
 
-Caller identify_caller(const Catalog& catalog, const std::string& common_name, const ShutOutNames& shut_out) {
+Caller identify_caller(const Catalog& catalog, const std::string& common_name, const ShutOutNames& shut_out,
+                       bool current) {
   const auto refusal = [&] {
     return Error("the certificate of \"{}\" is unknown or revoked; ask the administrator for another",
                  common_name);
   };
-  if (shut_out.contains(checksum(bytes_of(common_name)))) throw refusal();
+  const uint64_t digest = checksum(bytes_of(common_name));
+  if (shut_out.contains(digest)) throw refusal();
   const auto renewed = catalog.users.find(std::string(kAdministratorName));
   if (common_name == kAdministratorName &&
       (renewed == catalog.users.end() || renewed->second.key_id.empty())) {
@@ -181,7 +183,9 @@ Caller identify_caller(const Catalog& catalog, const std::string& common_name, c
     return {name == kAdministratorName ? Caller::Role::kAdministrator : Caller::Role::kUser, name,
             common_name};
   }
-  throw refusal();
+  if (current || shut_out_names(catalog).contains(digest)) throw refusal();
+  throw Error("this node has yet to read the catalog, so it can't check the certificate of \"{}\"",
+              common_name);
 }
 
 }  // namespace seamgrid

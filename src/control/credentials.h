@@ -74,8 +74,8 @@ using ShutOutNames = std::set<uint64_t>;
 ShutOutNames shut_out_names(const Catalog& catalog);
 
 /// Who holds the verified certificate with this name. Throws `Error` if the catalog doesn't admit them, or
-/// they are `shut_out`.
+/// they are `shut_out`. A catalog that isn't `current` may only have yet to learn of them.
 Caller identify_caller(const Catalog& catalog, const std::string& common_name,
-                       const ShutOutNames& shut_out = {});
+                       const ShutOutNames& shut_out = {}, bool current = true);
 
 }  // namespace seamgrid
