@@ -68,7 +68,7 @@ void print_given_up(const RecoveryReport& report, std::set<std::string>& said) {
 int recover(const Options& options) {
   Administration cluster = Administration::for_recovery(options.cluster_file);
   cluster.timeout = std::chrono::seconds(options.timeout_s);
-  const Recovery recovery(cluster, options.gone);
+  Recovery recovery(cluster, options.gone);
   RecoveryReport report = recovery.examine();
   for (const auto& [id, runs] : report.runs_left_out) {
     fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
@@ -91,6 +91,12 @@ int recover(const Options& options) {
         "Node {} is in the cluster file, but is silent and no member. To add it, start it and run this "
         "again.\n",
         fmt::join(report.missing, ", "));
+  }
+  for (const NodeId id : report.spared) {
+    fmt::print(
+        "Node {0} is no member, and its certificate stays valid. If it has left for good, revoke that with "
+        "`machine remove {0}`.\n",
+        id);
   }
   if (report.takes_in_added() || (!report.added.empty() && report.unnamed.empty())) {
     fmt::print("These nodes came after the disks were copied: {}. {}\n", fmt::join(report.added, ", "),

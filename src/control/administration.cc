@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <ranges>
@@ -85,6 +84,13 @@ SetRacks rack_of_machine(const Member& member, const Catalog& catalog) {
   return change;
 }
 
+bool can_speak_as(const ClusterFile& cluster, NodeId id) try {
+  node_tls(cluster, id);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 Administration::Administration(const Path& cluster_file)
@@ -101,7 +107,11 @@ Path Administration::renew_administrator(const Path& cluster_file) {
   const ClusterFile cluster = read_cluster_file(cluster_file);
   const User user{.name = std::string(kAdministratorName), .key_id = random_name()};
   const std::string certificate = issue_user_certificate(cluster, user);
-  or_better_admitted_node({cluster_file, cluster.nodes.front().id}).change(AddUser{user.name, user.key_id});
+  const auto first =
+      std::ranges::find_if(cluster.nodes, [&](const Member& node) { return can_speak_as(cluster, node.id); });
+  // If none will do, the error says what is wrong with the first.
+  const NodeId speaker = (first != cluster.nodes.end() ? *first : cluster.nodes.front()).id;
+  or_better_admitted_node({cluster_file, speaker}).change(AddUser{user.name, user.key_id});
   Path file = CredentialFiles{cluster.credentials}.client();
   replace_file(file, bytes_of(certificate), 0600);
   return file;
@@ -109,6 +119,11 @@ Path Administration::renew_administrator(const Path& cluster_file) {
 
 Administration Administration::for_recovery(const Path& cluster_file) {
   return or_better_admitted_node(Administration(cluster_file));
+}
+
+void Administration::seek_admission() {
+  Administration best = or_better_admitted_node(*this);
+  client_ = std::move(best.client_);
 }
 
 Administration Administration::or_better_admitted_node(Administration best) {
@@ -126,7 +141,7 @@ Administration Administration::or_better_admitted_node(Administration best) {
   };
   auto most = admissions_and_refusals(best);
   for (const Member& member : cluster.nodes | std::views::take(kMostTries)) {
-    if (access(CredentialFiles{cluster.credentials}.node(member.id).c_str(), R_OK) != 0) continue;
+    if (!can_speak_as(cluster, member.id)) continue;
     Administration node(cluster_file, member.id);
     const auto found = admissions_and_refusals(node);
     if (found.first > most.first) std::tie(best, most) = std::pair(std::move(node), found);

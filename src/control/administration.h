@@ -16,6 +16,8 @@ class Administration {
   /// Old and empty disks know no certificate that `renew_administrator` has issued since. So this speaks as
   /// one of the file's first nodes, if its certificate is at hand and more nodes admit it.
   static Administration for_recovery(const Path& cluster_file);
+  /// Makes that choice again, for nodes that have started since.
+  void seek_admission();
 
   const ClusterFile& cluster() const { return cluster_; }
   /// Throws `Error` if no node answers.

@@ -22,6 +22,8 @@ constexpr Duration kStatusTimeout = 5s;
 /// Some streams go on without an absent replica once they are told to.
 constexpr Duration kTimeToObey = 15s;
 constexpr Duration kPollPeriod = 250ms;
+/// Nodes that are cut off from each other never compare their disks.
+constexpr int kMostLooksForComparison = 12;
 
 template <class Predicate>
 size_t count_nodes(const ClusterStatus& status, Predicate predicate) {
@@ -105,6 +107,18 @@ bool is_past_doubt(const ClusterStatus& status) {
                   (!node.settled || report.streams_catching_up >
                                         report.streams_in_doubt.size() + report.streams_without_quorum);
          }) == 0;
+}
+
+/// A node that has only just started seems intact until it hears what its peers remember of its disk.
+bool have_compared_disks(const ClusterStatus& status) {
+  return std::ranges::all_of(status.nodes, [&](const auto& peer) {
+    if (!peer.second.reply || !has_intact_disk(*peer.second.reply)) return true;
+    return count_nodes(status, [&](const NodeStatus& node) {
+             return has_intact_disk(node) && &node != &*peer.second.reply &&
+                    node.catalog.members.contains(peer.first) &&
+                    std::ranges::count(node.etcd.compared_with, peer.first) == 0;
+           }) == 0;
+  });
 }
 
 /// The machines that the cluster file names, and that no copy of the catalog knows.
@@ -246,6 +260,23 @@ NodeId founder(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
       chosen = id;
   }
   return chosen;
+}
+
+/// Without `replicas`, the members that came after the copy from which a stream was brought back.
+std::set<NodeId> members_lacking_streams(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
+  const Catalog& newest = status.nodes.at(rebuilt.source).reply->catalog;
+  std::set<NodeId> found;
+  for (const auto& [id, member] : newest.members) {
+    const auto node = status.nodes.find(id);
+    if (member.draining || node == status.nodes.end() || !node->second.reply ||
+        has_full_disk(*node->second.reply))
+      continue;
+    const auto lacks = [&, id = id](const StreamRecord& stream) {
+      return !newest.stream(stream.id) && !stream.is_on(id);
+    };
+    if (std::ranges::any_of(rebuilt.catalog.streams | std::views::values, lacks)) found.insert(id);
+  }
+  return found;
 }
 
 uint64_t next_base(const ClusterStatus& status) {
@@ -452,6 +483,7 @@ bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& statu
 
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
   std::set<NodeId> heard;
+  int looks_for_comparison = kMostLooksForComparison;
   ClusterStatus now = status();
   for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter; Clock::now() < deadline;
        now = status()) {
@@ -459,7 +491,9 @@ ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
       if (node.reply) heard.insert(id);
     }
     const auto is_awaited = [&](NodeId id) { return heard.contains(id) || !catalog_is_sound(now); };
-    if (is_past_doubt(now) && std::ranges::none_of(silent_nodes(now), is_awaited)) break;
+    if (is_past_doubt(now) && std::ranges::none_of(silent_nodes(now), is_awaited) &&
+        (catalog_is_sound(now) || have_compared_disks(now) || looks_for_comparison-- == 0))
+      break;
     std::this_thread::sleep_for(kPollPeriod);
   }
   return now;
@@ -479,9 +513,18 @@ ClusterStatus Recovery::status() const {
   return status;
 }
 
-RecoveryReport Recovery::examine() const {
-  ClusterStatus now = status_to_judge([this] {
+RecoveryReport Recovery::examine() {
+  std::set<NodeId> refusers;
+  ClusterStatus now = status_to_judge([&] {
     ClusterStatus found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
+    const size_t known = refusers.size();
+    for (const auto& [id, node] : found.nodes) {
+      if (node.refused) refusers.insert(id);
+    }
+    if (refusers.size() > known) {
+      cluster_.seek_admission();
+      found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
+    }
     // All may be starting, unless one turns the caller away.
     if (std::ranges::any_of(found.nodes | std::views::values, &Answer<NodeStatus>::refused))
       found.check_any_answers();
@@ -510,22 +553,28 @@ RecoveryReport Recovery::examine() const {
     for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
       report.runs_left_out[job].merge(runs);
   }
+  std::set<NodeId> added;
+  if (report.rebuilt && cluster_.cluster().replicas == 0)
+    added = members_lacking_streams(now, *report.rebuilt);
   for (const auto& [id, node] : unknown) {
     if (report.rebuilt ? report.rebuilt->catalog.members.contains(id) : was_added_since(now, id, node))
-      report.added.push_back(id);
+      added.insert(id);
   }
+  report.added.assign(added.begin(), added.end());
   const Catalog& catalog = report.rebuilt ? report.rebuilt->catalog : now.catalog;
-  for (const NodeId id : gone_) {  // An earlier run may have ended between its rebuild and the revocation.
+  note_doubts(now, catalog, report);
+  note_given_up(now, report);
+  const bool is_healthy = !report.has_work();
+  for (const NodeId id : gone_) {
+    if (is_member(id) || catalog.members.contains(id) || !cluster_.has_valid_certificate(id, catalog))
+      continue;
     const bool is_listed = cluster_.cluster().members().contains(id) ||
                            std::ranges::any_of(now.nodes | std::views::values, [&](const auto& node) {
                              return node.reply && std::ranges::count(node.reply->listed, id) != 0;
                            });
-    if (!is_member(id) && !catalog.members.contains(id) && !is_listed &&
-        cluster_.has_valid_certificate(id, catalog))
-      report.left.push_back(id);
+    // An earlier run may have ended between its rebuild, which removed the machine, and the revocation.
+    (is_listed || (is_healthy && !catalog.has_removed(id)) ? report.spared : report.left).push_back(id);
   }
-  note_doubts(now, catalog, report);
-  note_given_up(now, report);
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
   if (!report.rebuilt) return report;

@@ -19,13 +19,16 @@ struct RecoveryReport {
   /// The absent that the cluster file doesn't name. Nothing tells whether the file is old, or the disks are.
   std::vector<NodeId> unnamed;
   bool awaits_unnamed = false;  ///< See `awaits_unnamed_machine`.
-  /// The machines that run, and were added after every disk was copied. They are given the streams, unless
-  /// some node is `absent`, and so may have later placements.
+  /// The machines that run, and were added after every disk of some stream was copied. They are given the
+  /// streams, unless some node is `absent`, and so may have later placements.
   std::vector<NodeId> added;
   /// Beside a sound catalog, the silent machines that would be among those.
   std::vector<NodeId> missing;
   /// Those of `gone` that are members, or whose certificates still work. Those are revoked in the end.
   std::vector<NodeId> left;
+  /// The others of `gone` whose certificates work. Some file lists them, or the cluster is healthy and never
+  /// knew them.
+  std::vector<NodeId> spared;
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -68,7 +71,8 @@ bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& statu
 
 /// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
 /// history's catalog, so it also waits for one that has answered and then falls silent. Unless the catalog is
-/// sound it waits for every node, since one that is only starting may have the newest data.
+/// sound it waits for every node, since one that is only starting may have the newest data, and for them to
+/// compare their disks.
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);
 
 /// Whether the nodes have stopped their etcd for the recovery at `base`. The silence of one that was
@@ -80,11 +84,10 @@ bool has_stopped_for(const ClusterStatus& status, const std::vector<NodeId>& pre
 class Recovery {
  public:
   /// `gone` has the members that the operator says have left for good.
-  Recovery(const Administration& cluster, std::set<NodeId> gone)
-      : cluster_(cluster), gone_(std::move(gone)) {}
+  Recovery(Administration& cluster, std::set<NodeId> gone) : cluster_(cluster), gone_(std::move(gone)) {}
 
   /// Changes nothing. Throws `Error` if the nodes that answer are too few, or have nothing to recover from.
-  RecoveryReport examine() const;
+  RecoveryReport examine();
   /// Returns once the nodes that answered serve. `report` gains what it finds on the way, and `on_doubts`
   /// is called before any of those streams gives up what it has lost.
   void run(
@@ -98,7 +101,7 @@ class Recovery {
   /// False if it `may_give_up`, and some journal has a move that the rebuilt catalog lacks.
   bool resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts, bool may_give_up) const;
 
-  const Administration& cluster_;
+  Administration& cluster_;
   const std::set<NodeId> gone_;
 };
 

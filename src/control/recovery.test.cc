@@ -37,6 +37,35 @@ TEST(Recovery, WaitsForStartingNodesBeforeItRebuildsWithoutThem) {
   EXPECT_EQ(asked, 3U);
 }
 
+/// Node 0 is wiped, and nodes 1 and 2 seem intact. Neither has a vote.
+ClusterStatus just_started() {
+  ClusterStatus status = with_third_node(std::nullopt);
+  status.nodes[0].reply = NodeStatus{};
+  status.nodes[1].reply = NodeStatus{.catalog = status.catalog};
+  status.nodes[2].reply = NodeStatus{.etcd = {.compared_with = {1}}, .catalog = status.catalog};
+  return status;
+}
+
+TEST(Recovery, WaitsForANodeToHearThatItsDiskIsOld) {
+  size_t asked = 0;
+  const ClusterStatus judged = status_to_judge([&] {
+    ClusterStatus status = just_started();
+    status.nodes[1].reply->etcd.data_unusable = asked++ != 0;
+    return status;
+  });
+  EXPECT_TRUE(judged.nodes.at(1).reply->etcd.data_unusable);
+  EXPECT_EQ(asked, 2U);
+}
+
+TEST(Recovery, WaitsOnlyBrieflyForNodesThatNeverCompareTheirDisks) {
+  size_t asked = 0;
+  status_to_judge([&] {
+    ++asked;
+    return just_started();
+  });
+  EXPECT_LE(asked, 13U);
+}
+
 TEST(Recovery, WaitsForNoNodeThatWasSilentAllAlong) {
   size_t asked = 0;
   status_to_judge([&] {
