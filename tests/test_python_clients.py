@@ -26,9 +26,9 @@ def memory(basis: str = "z", rounds: int = 5) -> stim.Circuit:
     )
 
 
-def run_script(script: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+def run_script(script: str, *arguments: object, limit_s: float = 60) -> subprocess.CompletedProcess[str]:
     command = [sys.executable, "-c", textwrap.dedent(script), *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+    return subprocess.run(command, capture_output=True, text=True, timeout=limit_s, check=True)
 
 
 @pytest.mark.parametrize("opens_in", ["run", "feed"])

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, release
+from harness import PROGRAM, Cluster, release
 from test_python_clients import run_script
 
 START = """
@@ -20,10 +20,10 @@ circuit.insert(0, stim.Circuit("E(0.1) X0 X47"))  # So a shot is one round.
 shots = np.random.default_rng(1).integers(3, size=(600_000, 48), dtype=np.uint8) == 0
 cluster = sg.Cluster(sys.argv[1])
 
-def in_a_worker(work):
+def in_a_worker(work, limit_s=50):
     worker = multiprocessing.get_context("fork").Process(target=work, daemon=True)
     worker.start()
-    worker.join(50)
+    worker.join(limit_s)
     return worker.exitcode
 
 def saved():
@@ -37,7 +37,7 @@ Run = Callable[[str], str]
 def run(make_cluster: Callable[..., Cluster]) -> Run:
     cluster = make_cluster(1, "--units", 1)
     cluster.run("user", "limit", "default", "--unread_mib", 1)
-    return lambda script: run_script(START + textwrap.dedent(script), cluster.file).stdout
+    return lambda script: run_script(START + textwrap.dedent(script), cluster.file, limit_s=300).stdout
 
 
 def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
@@ -173,6 +173,47 @@ def test_a_worker_hears_that_its_shot_cannot_fit_and_seals_it(run: Run, is_devic
         print(in_a_worker(work))
     """)
     assert said == "0\n"
+
+
+@pytest.mark.parametrize("ending", ["seal", "close"])
+@pytest.mark.parametrize("is_device", [False, True])
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_held_rounds_are_dropped_only_by_a_seal_that_has_no_room(
+    run: Run, is_raised: bool, is_device: bool, ending: str
+) -> None:
+    said = run(f"""
+        import subprocess
+
+        def work():
+            wide = stim.Circuit.generated("repetition_code:memory", distance=801, rounds=100,
+                before_round_data_depolarization=1e-4, before_measure_flip_probability=1e-4)
+            limit = lambda mib: subprocess.run(["{PROGRAM}", "user", "limit", "default", "--unread_mib", mib,
+                "--cluster", sys.argv[1]], check=True, capture_output=True)
+            limit("100")  # Its windows need that to open.
+            end = (cluster.open_device if {is_device} else cluster.open_producer)(
+                "own", wide, when_full="raise", rule="plain", core=30_000, rounds_per_shot=sg.ENDLESS)
+            limit("1")
+            taken = 0
+            with pytest.raises(sg.Error, match="the shot can't be finished"):
+                while True:
+                    with suppress(sg.BacklogFull):
+                        (end.append_measurements if {is_device} else end.append)(shots[:50_000].ravel())
+                        taken += 3000
+            if {is_raised}:
+                limit("100")
+            try:
+                end.{ending}()
+            except sg.Error as error:
+                assert "the shot can't be finished" in str(error)
+                return print("refused", flush=True)
+            end.close()
+            rounds = sum(each.rounds for each in (end if {is_device} else cluster.open_consumer("own")))
+            print({{0: "all", 1: "most", 2: "most"}}[taken - rounds], flush=True)
+
+        print(in_a_worker(work, 250))
+    """)
+    without_room = "most" if ending == "seal" else "refused"
+    assert said.split() == ["all" if is_raised else without_room, "0"]
 
 
 @pytest.mark.parametrize("size", [10_000, 200_000])

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple, TypeVar, get_args
@@ -173,9 +174,14 @@ class DeviceStream(SavedOnLeaving):
 
         After an error has said that they have no room, it drops the unsaved ones. Go on from `position`.
         """
-        if not self._handle.seal(timeout):
+        start = time.monotonic()
+        is_sealed = self._handle.seal(timeout)
+        if timeout is None:
+            self._appended(None)
+        elif is_sealed and self._is_in_worker:
+            is_sealed = self._handle.flush(timeout - (time.monotonic() - start))
+        if not is_sealed:
             raise TimeoutError(f"the seal wasn't acknowledged in {timeout} s")
-        self._appended(None)
 
     def close(self, timeout: float | None = None) -> None:
         """Seals any shot under way, and ends the stream for good. Its updates stay readable."""

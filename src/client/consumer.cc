@@ -138,11 +138,14 @@ void ConsumerHandle::confirm(Cursor cursor, bool is_bare) {
 }
 
 bool ConsumerHandle::flush(Duration timeout) {
-  return wait(timeout, [&] {
+  Lock lock(mutex_);
+  const auto is_saved = [this, confirms = confirms_] {
     const Status& status = status_.read();
     check(status.failure);
-    return status.confirmed == confirms_;
-  });
+    return status.confirmed >= confirms;
+  };
+  lock.unlock();
+  return wait(timeout, is_saved);
 }
 
 StreamHandle::Unsaved ConsumerHandle::unsaved() {

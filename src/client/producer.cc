@@ -7,6 +7,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr uint64_t kWhateverASealAdds = UINT64_MAX;
+
 [[noreturn]] void throw_shot_lacks_room(std::string_view title, const roundlog::Refused& refusal) {
   throw ShotLacksRoom(
       "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
@@ -59,8 +61,7 @@ const ProducerHandle::Status& ProducerHandle::status() {
   return status;
 }
 
-const ProducerHandle::Status& ProducerHandle::status_for_appending() {
-  const Status& status = this->status();
+const ProducerHandle::Status& ProducerHandle::for_appending(const Status& status) {
   check(status.failure);
   if (status.state == State::kInterrupted && !sealing(status)) {
     abandoned_ = true;
@@ -102,11 +103,10 @@ bool ProducerHandle::is_sealing() {
 
 bool ProducerHandle::abandoned(bool and_close) {
   const Lock lock(mutex_);
-  return drops_unsaved(and_close);
+  return drops_unsaved(status(), and_close);
 }
 
-bool ProducerHandle::drops_unsaved(bool and_close) {
-  const Status& status = this->status();
+bool ProducerHandle::drops_unsaved(const Status& status, bool and_close) const {
   return abandoned_ || (!and_close && status.settled_cost < hopeless_cost_ && is_hopeless(status));
 }
 
@@ -225,10 +225,13 @@ bool ProducerHandle::recheck_room(Duration timeout) {
 }
 
 bool ProducerHandle::flush(Duration timeout) {
-  return wait(timeout, [&] {
+  Lock lock(mutex_);
+  const auto is_saved = [this, cost = taken_cost_, seals = seals_] {
     const Status& status = status_for_appending();
-    return status.settled_cost == taken_cost_ && !sealing(status);
-  });
+    return status.settled_cost >= cost && status.seals >= seals;
+  };
+  lock.unlock();
+  return wait(timeout, is_saved);
 }
 
 void ProducerHandle::refuse_ahead() {
@@ -259,7 +262,11 @@ std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>
     for (const Requests::Response& response : responses) {
       if (response.answer.no_room) refusals.push_back(*response.answer.no_room);
     }
-    if (refusals.empty() || responses.size() - refusals.size() >= majority) return std::nullopt;
+    if (refusals.empty() || responses.size() - refusals.size() >= majority) {
+      const Lock lock(mutex_);
+      hopeless_cost_ = std::min(hopeless_cost_, taken_cost_);
+      return std::nullopt;
+    }
     if (refusals.size() >= majority) break;
   }
   request.room = wire::RoomWanted{};  // The grants of a minority would keep others from theirs.
@@ -273,7 +280,7 @@ std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>
         title(), cost, mildest.bound);
   }
   const Lock lock(mutex_);
-  abandoned_ |= status().settled_cost == taken_cost_;  // Nor would rounds fit that a seal adds.
+  if (status().settled_cost == taken_cost_) hopeless_cost_ = kWhateverASealAdds;
   throw_shot_lacks_room(title(), mildest);
 }
 
@@ -310,8 +317,9 @@ std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
   std::optional<Position> sealed_at;
   wait(timeout, [&] {
     if (!asked && !is_needless(status())) {
-      abandoned_ = drops_unsaved(and_close);
-      const Status& status = abandoned_ ? this->status() : status_for_appending();
+      const Status& status = this->status();
+      abandoned_ = drops_unsaved(status, and_close);
+      if (!abandoned_) for_appending(status);
       check(status.failure);
       if (!abandoned_ && status.settled_cost != taken_cost_) return false;
       asked = true;

@@ -92,12 +92,13 @@ class ProducerHandle final : public StreamHandle {
   /// The latest, with `last_` brought up to date.
   const Status& status();
   /// The same, but throws unless rounds can be appended, now or later.
-  const Status& status_for_appending();
+  const Status& status_for_appending() { return for_appending(status()); }
+  const Status& for_appending(const Status& status);
   bool sealing(const Status& status) const { return status.seals != seals_; }
   bool is_hopeless(const Status& status) const {
     return status.refusal && status.refusal->is_hopeless && !sealing(status);
   }
-  bool drops_unsaved(bool and_close);
+  bool drops_unsaved(const Status& status, bool and_close) const;
   void check_open(const Status& status) const;
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();
@@ -125,6 +126,7 @@ class ProducerHandle final : public StreamHandle {
   /// The user knows that what is unacknowledged now may be lost, so the next seal needn't wait for it.
   bool abandoned_ = false;
   /// What had been taken when the user was told that it can't fit. While that holds, a mere seal drops it.
+  /// After a call that was refused ahead, that goes for the held rounds which a seal adds.
   uint64_t hopeless_cost_ = 0;
   uint64_t rechecks_ = 0;
   bool is_rechecking_ = false;
