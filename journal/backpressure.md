@@ -119,5 +119,6 @@ far more waits than the allowance, which gave 48 and 67 ms, against 73 and 86 be
   unless those windows outgrow their room while its user or node holds twice the bound. It may pass its own to finish the only window
   that it holds, and by 4 MiB while its cursor is inside its oldest batch. If windows that aren't complete alone take twice
   that bound, no reading can help, so the producer's calls throw, `close` too. It keeps the rounds that it has taken, and saves them once the limit is raised.
-  Until then, `seal` drops what wasn't saved. `flush`, `seal` and `close` first ask the replicas again, so they may follow `user limit` at once.
+  A worker's call stays whole until its last window is read, so a stream whose cursor is inside its oldest batch goes on until its user holds 32 MiB more than that.
+  Until the limit is raised, `seal` drops what wasn't saved. `flush`, `seal` and `close` first ask the replicas again, so they may follow `user limit` at once.
 - A replica that is behind takes the producer's word for what a majority has accepted, for up to 32 MiB a user, but never past `unread_bytes`.

@@ -277,8 +277,10 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes, bool o
   // Two windows may outgrow their estimate, and must still be finished. But a client can say that it has
   // read rounds which it never lets go, so past the estimate this ends at twice the shared bounds.
   const Account& user = stream.user->second;
+  // Calls may have taken her further, and each stays whole until its last window is complete.
+  const uint64_t of_calls = excused != 0 ? std::min(user.held.unread_bytes, kTrustedBytes) : 0;
   const bool has_leeway = stream.holding.unread_bytes + bytes <= stream.holding.reserved_bytes ||
-                          (user.held.unread_bytes / 2 < user.bounds.unread_bytes &&
+                          ((user.held.unread_bytes - of_calls) / 2 < user.bounds.unread_bytes &&
                            node_held_.unread_bytes / 2 < std::min(limits_.node.unread_bytes, disk_bound_));
   if (stream.holding.within_reserve && has_leeway) return std::nullopt;
   if (const auto whose = shared_bound(stream, &Bounds::unread_bytes);
