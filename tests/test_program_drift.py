@@ -1,7 +1,9 @@
-"""New noise for a program whose compiler splits other edges under it."""
+"""New noise for a program whose errors or edges are split otherwise under it."""
 
 import re
+import runpy
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -39,7 +41,22 @@ def test_a_colour_code_takes_any_drift(
     make_cluster: Callable[..., Cluster], was: tuple[int, float], now: tuple[int, float]
 ) -> None:
     blocks = colour_code(*now)
-    program = sg.Program(colour_code(*was), after=AFTER).with_noise(blocks)
+    check_decodes(make_cluster, sg.Program(colour_code(*was), after=AFTER).with_noise(blocks), blocks)
+
+
+def test_crosstalk_that_needs_a_wider_cover_is_decoded_well(make_cluster: Callable[..., Cluster]) -> None:
+    case = runpy.run_path(
+        str(Path(__file__).with_name("bugs") / "fixed/new_noise_with_crosstalk_is_taken.py")
+    )
+    program, blocks = case["program"], case["blocks"]
+    wider = sg.Program(blocks, after=AFTER, core=program.core, buffer=program.buffer + 1000)
+    assert wider.lookahead == program.lookahead + 1002
+    check_decodes(make_cluster, program.with_noise(blocks), blocks)
+
+
+def check_decodes(
+    make_cluster: Callable[..., Cluster], program: sg.Program, blocks: dict[str, stim.Circuit]
+) -> None:
     circuit = sum((blocks[name] for name in ORDER), stim.Circuit())
     bits = circuit.compile_sampler(seed=1).sample(10_000)
     events, flips = circuit.compile_m2d_converter().convert(measurements=bits, separate_observables=True)

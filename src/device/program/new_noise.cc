@@ -1,8 +1,10 @@
 #include "device/program/new_noise.h"
 
 #include <algorithm>
+#include <map>
 
 #include "rounds/named_model.h"
+#include "rounds/steering.h"
 
 namespace seamgrid::device {
 namespace {
@@ -34,6 +36,28 @@ Model model_with(const CompiledProgram& program, const Kinds& kinds) {
   return model_of(program.cover, kinds)
       .with_windowing(program.model.windowing())
       .steered(Steering::kWeightsAndSlot);
+}
+
+/// How Stim splits an error can depend on rounds beyond the cover's reach, and so can weights. This gives
+/// each round the kind of the first one that it must be like.
+Kinds evened_out(const CompiledProgram& program, Kinds kinds) {
+  const Cover& cover = program.cover;
+  const uint32_t backer_reach = program.model.backer_reach();
+  const Reach of_kind{cover.reach.before - SteeringCode::neighbours_before(backer_reach),
+                      cover.reach.after - SteeringCode::neighbours_after(backer_reach)};
+  std::map<std::pair<Context, uint32_t>, uint32_t> firsts;
+  std::map<uint32_t, uint32_t> new_numbers;
+  const std::vector<KindArrays> all = std::exchange(kinds.distinct, {});
+  for (const Cover::Place& at : cover.places()) {
+    uint32_t& kind = kinds.of_round[at.shot->first_round + at.round];
+    const Context context = context_in(cover.order, of_kind, at.shot->path, at.round).first;
+    const uint32_t first =
+        firsts.try_emplace({context, program.model.kind_index(at.slot(), kEndless)}, kind).first->second;
+    const auto [numbered, is_new] = new_numbers.try_emplace(first, kinds.distinct.size());
+    if (is_new) kinds.distinct.push_back(all[first]);
+    kind = numbered->second;
+  }
+  return kinds;
 }
 
 }  // namespace
@@ -68,6 +92,7 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
     if (!has_same_edges(program.model, model))
       model = model_with(program, kinds = kinds_with(cover.is_split));
     if (has_same_edges(program.model, model)) {
+      if (cover.find_bad_join(model)) model = model_with(program, evened_out(program, kinds));
       program.check_joins(model);
       const Effects effects = find_effects({cover, std::move(errors), model, kinds.scale}, program.frames);
       if (effects.constants != program.effects.constants)
