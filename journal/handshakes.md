@@ -37,3 +37,14 @@ and the job of 30 s hadn't ended after five minutes. That settles nothing about 
 
 A third run, at 1115b4cb and with `replicas = 5`, was no clearer. All 25 served while the job was queued, with 14 GiB in use. As it started, memory reached the limit of 16 GiB, and 19 nodes had no quorum 23 s later. The load average was about 150.
 So the loss repeats on a machine that is short of both memory and cores, but no run has separated it from that shortage, and no test pins it.
+
+At 6efd12f9 the job's 400 streams ran with their distances capped, so that memory sufficed: 25 nodes with TLS on four cores, one run each. Other work shared those cores, at a load average of 90 to 260 on 32.
+
+| `replicas` | Largest distance | Memory, GiB | What `status` showed |
+|---|---|---|---|
+| 5 | 15 | 7.0 | No node without a quorum. The job of 30 s ended after 56 s. |
+| 5 | 27 | 11.3 | No node without a quorum. It ended after 99 s. |
+| 5 | 51, as it is | 15.5, where the run was ended | Four nodes had no quorum as the job started, and none 8 s later. |
+| All 25 | 15 | 10.9 | The nodes fell behind, and 18 had no quorum after 143 s. The run was ended 190 s after its start, with the job unfinished. |
+
+So with `replicas` a loss at the job's start no longer fed itself, in the one run that had one. Nodes with far too little CPU for their work can still lose the quorum. Whether they do depends on the machine's speed and its other work, so no test pins it.
