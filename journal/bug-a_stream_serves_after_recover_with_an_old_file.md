@@ -10,7 +10,7 @@ If the log's source had left by then, the replica won back its vote with a promi
 A node that acted for the producer then bid in generation 1. It got the promises, but no append counted, so it bid again: 20,000 times in 80 s. No producer got past that.
 
 **Wrong guesses.** The old file, the credentials, the move and the pause all seemed to matter, and so did the fix that made `recover` add machines. The old file only shut out the one intact replica between the copy and the order.
-Release 0.3.0 stalls on three nodes, with none of those: restore two, start all, wipe the third, and run `recover`. It did so in 2 runs of 3.
+Release 0.3.0 stalls on three nodes, with none of those: restore two, start all, wipe the third, and run `recover`. It did so in 2 runs of 3. Another model found that case and its cause by itself: `a_stream_serves_after_recover_though_the_newest_disk_went_meanwhile`.
 The log's random simulator never takes a majority back, and the tests that do had never lost the source just then.
 
 **Fix.** The one place that raises a replica's accepted epoch raises its promise too. A journal with a lesser promise gets the same when it is read, so an upgrade ends such a stall: both stalled clusters of 0.3.0 took shots again, and had all the earlier ones.

@@ -8,6 +8,8 @@
 
 **Fix.** A member that lacks a stream which the newest copy lacks too counts as added, unless it is drained or its disk is full.
 
+**What failed.** The first version passed over a member that was away, so the operator wasn't told to add it. `recover_names_every_member_that_lacks_a_stream_which_it_brings_back` shows that.
+
 **Tests:** `recover_gives_every_member_a_stream_that_it_brings_back`. The script of this name gives a write a time limit, so it is in `tests/bugs/timed/fixed`.
 
 **Cost:** `recover` waits for those moves.

@@ -149,6 +149,15 @@ bool was_added_since(const ClusterStatus& status, NodeId id, const Answer<NodeSt
          may_be_later_than(status.catalog, id, *node.reply);
 }
 
+/// Such a machine follows no catalog until one is rebuilt with its copy.
+bool has_newcomer_of_a_later_recovery(const ClusterStatus& status,
+                                      const std::map<NodeId, Answer<NodeStatus>>& unknown) {
+  return std::ranges::any_of(unknown, [&](const auto& node) {
+    return was_added_since(status, node.first, node.second) &&
+           ancestry(status.catalog, node.second.reply->catalog) == Ancestry::kRecovered;
+  });
+}
+
 /// A removed machine that was wiped looks like one that came after the disks were copied. But a machine that
 /// left before a restore is in no running node's file, and has been heard by none.
 void check_has_left(const ClusterFile& file, const ClusterStatus& status, NodeId gone) {
@@ -268,8 +277,8 @@ std::set<NodeId> members_lacking_streams(const ClusterStatus& status, const Rebu
   std::set<NodeId> found;
   for (const auto& [id, member] : newest.members) {
     const auto node = status.nodes.find(id);
-    if (member.draining || node == status.nodes.end() || !node->second.reply ||
-        has_full_disk(*node->second.reply))
+    if (member.draining || node == status.nodes.end() ||
+        (node->second.reply && has_full_disk(*node->second.reply)))
       continue;
     const auto lacks = [&, id = id](const StreamRecord& stream) {
       return !newest.stream(stream.id) && !stream.is_on(id);
@@ -515,16 +524,18 @@ ClusterStatus Recovery::status() const {
 
 RecoveryReport Recovery::examine() {
   std::set<NodeId> refusers;
-  ClusterStatus now = status_to_judge([&] {
-    ClusterStatus found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
+  const auto seeks_admission = [&](const std::map<NodeId, Answer<NodeStatus>>& answers) {
     const size_t known = refusers.size();
-    for (const auto& [id, node] : found.nodes) {
+    for (const auto& [id, node] : answers) {
       if (node.refused) refusers.insert(id);
     }
-    if (refusers.size() > known) {
-      cluster_.seek_admission();
+    if (refusers.size() > known) cluster_.seek_admission();
+    return refusers.size() > known;
+  };
+  ClusterStatus now = status_to_judge([&] {
+    ClusterStatus found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
+    if (seeks_admission(found.nodes))
       found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
-    }
     // All may be starting, unless one turns the caller away.
     if (std::ranges::any_of(found.nodes | std::views::values, &Answer<NodeStatus>::refused))
       found.check_any_answers();
@@ -535,6 +546,7 @@ RecoveryReport Recovery::examine() {
   std::map<NodeId, Answer<NodeStatus>> unknown;
   for (const Time deadline = Clock::now() + kStatusTimeout;; std::this_thread::sleep_for(kPollPeriod)) {
     unknown = newcomers(cluster_, now);
+    if (seeks_admission(unknown)) unknown = newcomers(cluster_, now);
     report.missing.clear();
     for (const auto& [id, node] : unknown) {  // They may only be starting.
       if (!node.reply && is_expected(now, id)) report.missing.push_back(id);
@@ -544,7 +556,8 @@ RecoveryReport Recovery::examine() {
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
   std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);
   if (!catalog_is_sound(now) || !report.left.empty() || has_forgotten_something(now) ||
-      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
+      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown) ||
+      has_newcomer_of_a_later_recovery(now, unknown))
     report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now), gone_);
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);

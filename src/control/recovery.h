@@ -19,7 +19,7 @@ struct RecoveryReport {
   /// The absent that the cluster file doesn't name. Nothing tells whether the file is old, or the disks are.
   std::vector<NodeId> unnamed;
   bool awaits_unnamed = false;  ///< See `awaits_unnamed_machine`.
-  /// The machines that run, and were added after every disk of some stream was copied. They are given the
+  /// The machines that were added after every disk of some stream was copied. They are given the
   /// streams, unless some node is `absent`, and so may have later placements.
   std::vector<NodeId> added;
   /// Beside a sound catalog, the silent machines that would be among those.
