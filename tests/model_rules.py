@@ -341,48 +341,7 @@ def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> N
     graph.order = sorted(graph.edges, key=key)
 
 
-def free_path_ends(graph: Graph, rounds: list[int], long: int) -> dict[tuple[int, int], int]:
-    """By round and place in it, the weight of the edge that ends so long a path, in such a shot."""
-    free = [
-        edge
-        for edge in graph.order
-        if edge[1] >= 0 and edge not in graph.absent and graph.edges[edge][0] <= 4
-    ]
-    found: dict[tuple[int, int], int] = {}
-    arriving: Counter[int] = Counter()
-    for at in rounds:
-        start, end = graph.starts[at : at + 2]
-        within, sets = [(u - start, v - start) for u, v in free if start <= u and v < end], Sets()
-        for edge in within:
-            sets.join(*edge)
-        met = {place for edge in within for place in edge}
-        longest = {a: 1 + max(arriving[b] for b in met if sets[a] == sets[b]) for a in met}
-        before, arriving = arriving | Counter(longest), Counter()
-        onwards = [(u, v) for u, v in free if start <= u < end <= v]
-        for u, v in onwards:
-            arriving[v - end] = max(arriving[v - end], before[u - start] + 1)
-        for u, v in onwards:
-            if arriving[v - end] >= long:
-                found.setdefault((at, u - start), graph.edges[u, v][0])
-    return found
-
-
-def pool_dead_ends(graph: Graph, scale: int, alike: list[int], endless: list[int]) -> None:
-    """Both name each round by the first that is alike: those of the shot, and of one with more periods."""
-    if not free_path_ends(graph, endless, 16):
-        return
-    for (first, place), step in free_path_ends(graph, endless, 8).items():
-        pooled = min(max(2 * 30720 / ((step - 2) * scale), 1), 8) if step > 2 else 8
-        gain = (60 * round(1024 * math.log(pooled)) + scale) // (2 * scale)
-        for start, its_first in zip(graph.starts, alike, strict=False):
-            if its_first == first and (edge := (start + place, -1)) in graph.edges.keys() - graph.absent:
-                weights = graph.edges[edge][0], *graph.start_weights[edge]
-                own, *graph.start_weights[edge] = (w if w == 100 else max(w - gain, 2) for w in weights)
-                graph.edges[edge] = (own, *graph.edges[edge][1:])
-
-
-def compile_graph(dem: stim.DetectorErrorModel, folding: tuple[list[int], list[int]] | None = None) -> Graph:
-    """Only a model with a dead check needs `folding`, which is for `pool_dead_ends`."""
+def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
     errors: list[Error] = []
     by_set: dict[Ends, dict[frozenset[int], list[float]]] = defaultdict(lambda: defaultdict(list))
     for error in dem.flattened():
@@ -423,7 +382,5 @@ def compile_graph(dem: stim.DetectorErrorModel, folding: tuple[list[int], list[i
     graph.tangled = {part for part in (A, B) if is_tangled(part, graph, errors, chances, counted)}
     add_guidance(graph, errors, chances, scale)
     add_order(dem, graph, time)
-    if folding:
-        pool_dead_ends(graph, scale, *folding)
     graph.window = window(graph)
     return graph

@@ -32,8 +32,8 @@ KIND = {
 }
 
 
-def unfold(model: Model) -> tuple[Graph, tuple[list[int], list[int]]]:
-    """Reads the stored form of src/model/stored_form.h, and its folding. It has at most 64 observables."""
+def unfold(model: Model) -> Graph:
+    """Reads the stored form of src/model/stored_form.h. It has at most 64 observables."""
     stored = model.__getstate__()
     header = struct.Struct("<8sI3I2IQ6I")
     _, _, head, period, tail, _, _, length, _, _, _, kind_count, _, _ = header.unpack_from(stored)
@@ -51,8 +51,7 @@ def unfold(model: Model) -> tuple[Graph, tuple[list[int], list[int]]]:
         SimpleNamespace(**{name: take(dtype) for name, dtype in KIND.items()}) for _ in range(kind_count)
     ]
     body = slots[head : head + period] * ((length - head - tail) // max(period, 1))
-    own, endless = (slots[:head] + each + slots[head + period :] for each in (body, body * 20))
-    rounds = [kinds[index] for index in own]
+    rounds = [kinds[index] for index in slots[:head] + body + slots[head + period :]]
     starts = [0, *accumulate(len(kind.vertex_of) for kind in rounds)]
     graph = Graph(starts, tangled={part for part in (A, B) if tangled >> part & 1})
 
@@ -78,12 +77,7 @@ def unfold(model: Model) -> tuple[Graph, tuple[list[int], list[int]]]:
                 graph.offers[edge] = {
                     ends(round + low + (high << 16), other): offer for other, low, high, offer in backers
                 }
-    return graph, ([*map(own.index, own)], [*map(own.index, endless)])
-
-
-def check(text: str | stim.DetectorErrorModel) -> None:
-    graph, folding = unfold(Model.from_detector_error_model(text))
-    assert graph == compile_graph(stim.DetectorErrorModel(str(text)), folding), text
+    return graph
 
 
 @pytest.mark.parametrize("rounds", [1, 3, 24, 25])
@@ -92,7 +86,7 @@ def check(text: str | stim.DetectorErrorModel) -> None:
 def test_modular_circuits(rounds: int, basis: str, has_coordinates: bool) -> None:
     text = str(error_model(modular_memory(distance=4, rounds=rounds, p_bulk=0.002, basis=basis)))
     dem = stim.DetectorErrorModel(text if has_coordinates else re.sub(r"detector\(.*?\)", "detector", text))
-    check(dem)
+    assert unfold(Model.from_detector_error_model(dem)) == compile_graph(dem)
 
 
 def random_block(draw: random.Random, depth: int) -> str:
@@ -117,7 +111,8 @@ def random_block(draw: random.Random, depth: int) -> str:
 def test_random_models_with_loops() -> None:
     for seed in range(800):
         text = random_block(random.Random(seed), 0)
-        check(text)
+        expected = compile_graph(stim.DetectorErrorModel(text))
+        assert unfold(Model.from_detector_error_model(text)) == expected, text
 
 
 def test_random_models_with_erasures() -> None:
@@ -127,13 +122,5 @@ def test_random_models_with_erasures() -> None:
         text = first + "".join(f"error({draw.choice([0.5, 0.49, 0.02, 0.03])}){rest}" for rest in pieces)
         if "repeat" in text:
             text = text.replace("error(0.5)", "error(0.48)")  # Sums of halves round to either side of one.
-        check(text)
-
-
-@pytest.mark.parametrize("chance", [0.5, 0.45, 0.41])
-@pytest.mark.parametrize("reach", [2, 4], ids=["reset", "unreset"])
-def test_a_dead_end_check(chance: float, reach: int) -> None:
-    check(f"""repeat 60 {{
-        error(0.004) D0 L0 \n error(0.004) D0 D1 \n error(0.004) D1
-        error({chance}) D0 D{reach} \n error(0.004) D1 D3 \n shift_detectors 2
-    }}""")
+        expected = compile_graph(stim.DetectorErrorModel(text))
+        assert unfold(Model.from_detector_error_model(text)) == expected, text

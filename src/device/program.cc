@@ -4,7 +4,6 @@
 #include "device/program/converter.h"
 #include "device/program/interpreter.h"
 #include "device/program/new_noise.h"
-#include "model/dead_ends.h"
 #include "model/revised.h"
 #include "model/windowing.h"
 
@@ -94,10 +93,8 @@ ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
 void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
-  Model noisy = model();
-  if (const auto& noise = program.noise_)
-    noisy = with_pooled_dead_ends(revised_if_needed(noise->model.with_windowing(noisy.windowing())),
-                                  noise->scale);
+  const Model noisy =
+      program.noise_ ? revised_if_needed(program.noise_->model.with_windowing(model().windowing())) : model();
   core_->use_model(noisy, [&](device::Converter& converter) {
     static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
     in_use_ = program;

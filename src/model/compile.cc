@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "model/dead_ends.h"
 #include "model/graph/chances.h"
 #include "model/graph/fold.h"
 #include "model/graph/kinds.h"
@@ -100,7 +99,6 @@ uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets, Edition
 /// A model of version 2, and the windows that it should get.
 struct Draft : NoisyModel {
   Windowing windowing;
-  WeightScale scale;
 };
 
 Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
@@ -133,8 +131,7 @@ Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
   const Model model = whole_shots.with_windowing(
       default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables));
   return {{model, std::move(noise)},
-          windowing_for_unknown_observables(model, sample.dem.mechanisms, sample.layers),
-          kinds.scale};
+          windowing_for_unknown_observables(model, sample.dem.mechanisms, sample.layers)};
 }
 
 /// Nothing past a limit.
@@ -202,12 +199,11 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
   try {
     Draft draft = compile(text, wanted);
     const Windowing windowing = draft.windowing;
-    const WeightScale scale = draft.scale;
     NoisyModel compiled = std::move(draft);
     const bool changes_windows = windowing != compiled.model.windowing();
     Model model = matched_if_needed(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
-    compiled.model = with_pooled_dead_ends(revised_if_needed(model), scale);
+    compiled.model = revised_if_needed(model);
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

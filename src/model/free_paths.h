@@ -19,8 +19,6 @@ class FreePaths {
   void add(const Edge& edge);
   /// Returns the length of the longest path that goes on to the next round.
   uint32_t end_round(const RoundKind& kind);
-  /// After that, for the far end of one of its edges to the next round.
-  uint32_t length_to(DetectorIndex detector) const { return ending_at_.at(detector); }
 
  private:
   const uint32_t for_meeting_;

@@ -47,28 +47,20 @@ bool is_mostly_hubs(const Model& model) {
 
 }  // namespace
 
-std::map<KindsDetector, Weight> find_free_paths(const Model& model, uint32_t long_path) {
+bool has_dead_check(const Model& model) {
+  // A program's model shows only about ten successive rounds of a block that repeats.
+  const uint32_t long_path = model.steering() == Steering::kWeightsAndSlot ? 8 : 16;
   const auto [head, period, tail] = model.folding();
   const Round length = period != 0 ? head + Round{period} * (long_path / period + 2) + tail : head;
   FreePaths paths(/*for_meeting=*/1);
-  std::map<KindsDetector, Weight> found;
   for (Round round = 0; round < length; round++) {
     const RoundKind& kind = model.kind(round, length);
     for (const Edge& edge : present_edges(kind)) {
       if (edge.weight <= kNearlyFree) paths.add(edge);
     }
-    if (paths.end_round(kind) < long_path) continue;
-    for (const Edge& edge : present_edges(kind)) {
-      if (edge.weight <= kNearlyFree && edge.far == Far::kNextRound && paths.length_to(edge.to) >= long_path)
-        found.try_emplace({model.kind_index(round, length), edge.from}, edge.weight);
-    }
+    if (paths.end_round(kind) >= long_path) return true;
   }
-  return found;
-}
-
-bool has_dead_check(const Model& model) {
-  // A program's model shows only about ten successive rounds of a block that repeats.
-  return !find_free_paths(model, model.steering() == Steering::kWeightsAndSlot ? 8 : 16).empty();
+  return false;
 }
 
 bool needs_matching(const Model& model) { return is_mostly_hubs(model) || has_dead_check(model); }

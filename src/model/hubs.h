@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "model/model.h"
 
 namespace seamgrid {
@@ -12,16 +10,7 @@ constexpr uint32_t kMostNeighboursOfNoHub = 14;
 /// An edge in time that weighs no more is a check that tells nothing.
 constexpr Weight kNearlyFree = 2 * kMinWeight;
 
-struct KindsDetector {
-  uint32_t kind;
-  DetectorIndex detector;
-  auto operator<=>(const KindsDetector&) const = default;
-};
-
-/// The detectors from which a nearly free edge goes to the next round and ends so long a path of them, with
-/// that edge's weight. A period counts as if it went on for ever.
-std::map<KindsDetector, Weight> find_free_paths(const Model& model, uint32_t long_path);
-/// As in decode/leaks.h, but by the model's own weights.
+/// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
 bool has_dead_check(const Model& model);
 /// Union-find makes several times matching's errors where most edges end in hubs (journal/hubs.md), or a
 /// check is dead.

@@ -3,17 +3,14 @@
 #include <algorithm>
 
 #include "device/program/windows.h"
-#include "model/dead_ends.h"
 #include "model/revised.h"
 
 namespace seamgrid::device {
 
 CompiledProgram::CompiledProgram(const CompiledCover& compiled)
     : cover(compiled.cover),
-      model(with_pooled_dead_ends(
-          revised_if_needed(
-              compiled.model.with_windowing(default_windows(compiled)).steered(Steering::kWeightsAndSlot)),
-          compiled.scale)),
+      model(revised_if_needed(
+          compiled.model.with_windowing(default_windows(compiled)).steered(Steering::kWeightsAndSlot))),
       steps(model.folding().slots()),
       frames(cover) {
   for (const Cover::Shot& shot : cover.shots) add_steps(shot);

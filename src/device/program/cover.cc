@@ -127,10 +127,9 @@ CompiledCover compile_with_margin(std::span<const Block> blocks, Cuts where, uin
         find_kinds(errors.dem, ObservableSets(), errors.graph, cover.layers, Edition::kCurrent, cover.twins);
     if (std::exchange(backer_reach, kinds.traits.backer_reach) < kinds.traits.backer_reach) continue;
     cover.is_split = kinds.is_split;
-    const WeightScale scale = kinds.scale;
     Model model = model_of(cover, std::move(kinds));
     if (!std::exchange(has_twins, true) && cover.find_bad_join(model)) continue;
-    return {std::move(cover), std::move(errors), std::move(model), scale};
+    return {std::move(cover), std::move(errors), std::move(model)};
   }
   throw Error("the pieces of an error lie over {} rounds apart, the limit", kMaxBackerReach);
 }

@@ -75,7 +75,6 @@ struct CompiledCover {
   Cover cover;
   CoverErrors errors;
   Model model;
-  WeightScale scale;
 };
 /// Throws `Error` if the blocks can't be a program.
 CompiledCover compile_cover(std::span<const Block> blocks, Cuts where, const ErrorModelOf& error_model_of);

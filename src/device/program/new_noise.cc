@@ -94,13 +94,13 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
     if (has_same_edges(program.model, model)) {
       if (cover.find_bad_join(model)) model = model_with(program, evened_out(program, kinds));
       program.check_joins(model);
-      const Effects effects = find_effects({cover, std::move(errors), model, kinds.scale}, program.frames);
+      const Effects effects = find_effects({cover, std::move(errors), model}, program.frames);
       if (effects.constants != program.effects.constants)
         throw Error(
             "the new noise takes an error that flips no detector across 0.5. Give that a block of its own");
       auto changes = find_changes(cover, program.frames, program.effects, effects);
       if (std::ranges::all_of(changes, std::ranges::empty) || waits_long_enough(program.effects, effects))
-        return {std::move(blocks), model, kinds.scale, std::move(changes)};
+        return {std::move(blocks), model, std::move(changes)};
     }
   }
   throw Error(

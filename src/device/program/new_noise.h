@@ -8,8 +8,7 @@ namespace seamgrid::device {
 struct NewNoise {
   std::vector<std::shared_ptr<ParsedBlock>> blocks;  ///< As they now are.
   Model model;                                       ///< With the edges and the windows of the program's.
-  WeightScale scale;
-  std::vector<std::vector<EdgeChange>> changes;  ///< By slot.
+  std::vector<std::vector<EdgeChange>> changes;      ///< By slot.
 };
 
 /// Throws `Error` if a block differs from the program's in more than its noise, or needs another graph.

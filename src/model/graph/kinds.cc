@@ -30,7 +30,6 @@ class KindBuilder {
 
   bool may_change_later() const { return parts_.is_chained || points_.may_drift(); }
   const std::vector<bool>& is_split() const { return weighted_.is_split; }
-  const WeightScale& scale() const { return weighted_.scale; }
   bool differs_from_former() const { return weighted_.differs_from_former; }
 
   /// All that affects a correction or a gap.
@@ -170,7 +169,6 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
     kinds.of_round.push_back(same->second);
   }
   kinds.traits = builder.traits();
-  kinds.scale = builder.scale();
   kinds.is_split = builder.is_split();
   kinds.may_change_later = builder.may_change_later();
   kinds.differs_from_former = builder.differs_from_former();

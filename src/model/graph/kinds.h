@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "model/graph/weights.h"
+#include "model/graph/layers.h"
 #include "model/stored_form.h"
 
 namespace seamgrid {
@@ -11,7 +11,6 @@ struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
   ModelTraits traits;
-  WeightScale scale;
   std::vector<bool> is_split;  ///< By edge of the graph.
   /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
   bool may_change_later = false;

@@ -120,13 +120,6 @@ uint32_t WeightScale::weight(double probability) const {
   return kMinWeight + (2 * kScaleWeight * cost_of(probability) + scale_) / (2 * scale_);
 }
 
-// At a cost of c for a step, the edges in both directions add up to about 2 / c of one.
-uint32_t WeightScale::gain_along(Weight step, uint32_t most) const {
-  const double cost = static_cast<double>((step - kMinWeight) * scale_) / (kScaleWeight * kCostUnit);
-  const double edges = cost * most <= 2 ? most : std::max(2 / cost, 1.0);
-  return (2 * kScaleWeight * cost_of_ratio(edges, 1) + scale_) / (2 * scale_);
-}
-
 uint32_t WeightScale::offer(double backer, double shared) const {
   return kMinWeight + kScaleWeight * cost_of_ratio(std::max(backer, shared), shared) / scale_;
 }

@@ -38,9 +38,6 @@ class WeightScale {
   uint32_t weight(double probability) const;
   /// What a backer of this chance offers to an edge with which it shares errors of chance `shared`.
   uint32_t offer(double backer, double shared) const;
-  /// How much less like edges weigh together, if a path has one at each step of this weight. At most `most`
-  /// of them count.
-  uint32_t gain_along(Weight step, uint32_t most) const;
 
  private:
   uint64_t scale_ = 1;  ///< The cost that weighs 32. At least 1.
