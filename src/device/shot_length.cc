@@ -26,7 +26,10 @@ int rounds_gained_by_split_passes(const Model& model, uint64_t in_pass, uint64_t
   const uint64_t loop_end = last.detectors - after_loop;
   const uint64_t last_layer = std::ranges::count(last.layers, 0);
   // The first pass's early piece is a round, and so is the last one's late piece.
-  if (loop_end <= last_layer) return loop_end != 0 && first.detectors + loop_end == in_pass ? 1 : 0;
+  if (loop_end <= last_layer) {
+    const bool ends_with_readout = loop_end == last_layer && after_loop <= in_pass;
+    return ends_with_readout && first.detectors + loop_end == in_pass ? 1 : 0;
+  }
 
   const bool checks_join_readout = loop_end >= in_pass && has_check(last, last_layer, loop_end) &&
                                    !has_check(last, loop_end - in_pass, last_layer);
