@@ -495,6 +495,29 @@ INSTANTIATE_TEST_SUITE_P(Cases, OrderedRestore,
                                          std::tuple(1, 3, false), std::tuple(0, 3, true),
                                          std::tuple(1, 3, true), std::tuple(0, 0, true)));
 
+struct RolledBackFour : TwoHistories {
+  RolledBackFour() : TwoHistories(5, {0, 1, 2, 3, 4}) {}
+};
+
+TEST_F(RolledBackFour, DISABLED_KeepTheirProducerThoughOneIsAwayWhenTheFifthReturns) {
+  for (int openings = 0; openings < 4; ++openings) write(0, 7);
+  restore(backup);
+  write(3, 7);
+  ASSERT_TRUE(reopen());
+  world.run_for(2s);
+  nodes[3].crash();
+  nodes[4].start();
+  world.run_for(8s);
+  nodes[3].start();
+  for (int orders = 0; orders < 3; ++orders) {
+    world.run_for(3s);
+    accept_losses();
+  }
+  ASSERT_TRUE(all_become_whole());
+  EXPECT_TRUE(append(7, 5s));
+  EXPECT_FALSE(producer->writer.superseded());
+}
+
 TEST_F(TwoHistories, TheCursorOfFewLargeBatchesHidesNoRoundsOfManySmallOnes) {
   write(1, 56);
   for (const Round round : {14, 28, 42, 56}) ASSERT_TRUE(confirm(round));
