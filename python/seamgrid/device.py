@@ -116,7 +116,7 @@ class Device(DeviceStream):
     ) -> None:
         """Takes the next measurements, however many. They may run on into later shots.
 
-        A call that raises `seamgrid.Error` or `BacklogFull` has taken nothing.
+        A call that raises `BacklogFull`, or `seamgrid.Error` for its input, has taken nothing.
 
         Args:
             bits: One for each measurement, in the circuit's order. Any rows must be shots or rounds.

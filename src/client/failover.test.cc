@@ -6,6 +6,8 @@
 #include "client/cuttable_wire.testing.h"
 #include "client/live_cluster.testing.h"
 #include "control/administration.h"
+#include "model/compile.h"
+#include "rounds/codec.h"
 
 namespace seamgrid {
 namespace {
@@ -118,6 +120,24 @@ TEST_F(Failover, NothingIsAcknowledgedWithoutAMajority) {
   cluster.kill(2);
   cluster.up();
   finish();
+}
+
+TEST(Closing, WaitsForNothingThatAnotherThreadOffersLater) {
+  const LiveCluster cluster;
+  Client client(cluster.file());
+  const auto producer = client.open_producer({"ada", "s"}, compile_model("error(0.1) D0 L0", "bit"), {});
+  const auto offer_shot = [&] {
+    RoundLists quiet;
+    quiet.end_round();
+    Bytes code;
+    encode_rounds(quiet, code);
+    return producer->offer({{producer->next(), 1, 1}, Blob(std::move(code))});
+  };
+  for (const NodeId node : {0, 1}) cluster.kill(node);
+  ASSERT_FALSE(offer_shot());
+  const std::jthread closer([&] { EXPECT_TRUE(producer->close(3 * kAges)); });
+  EXPECT_NO_THROW(eventually([&] { return offer_shot().has_value(); }));
+  cluster.up();
 }
 
 TEST(Deleting, OutlastsAnOpeningThatAPausedNodeCarriesOutLate) {

@@ -106,6 +106,13 @@ bool ProducerHandle::abandoned(bool and_close) {
   return drops_unsaved(status(), and_close);
 }
 
+bool ProducerHandle::may_yet_abandon() {
+  const Lock lock(mutex_);
+  hopeless_cost_ = std::min(hopeless_cost_, taken_cost_);
+  const Status& status = this->status();
+  return status.settled_cost < hopeless_cost_ && !status.refusal && status.failure.empty();
+}
+
 bool ProducerHandle::drops_unsaved(const Status& status, bool and_close) const {
   return abandoned_ || (!and_close && status.settled_cost < hopeless_cost_ && is_hopeless(status));
 }
@@ -148,7 +155,8 @@ void ProducerHandle::check_open(const Status& status) const {
 std::optional<Refusal> ProducerHandle::refusal() {
   const Status& status = status_for_appending();
   check_open(status);
-  if (sealing(status)) return Refusal{end().round, "a seal isn't yet acknowledged", milliseconds(10)};
+  if (sealing(status) || calls_of_seal_ != 0)
+    return Refusal{end().round, "a seal isn't yet acknowledged", milliseconds(10)};
   if (const auto& refused = status.refusal) {
     return Refusal{refused->first_round, refused->bound, milliseconds(refused->retry_after_ms)};
   }
@@ -265,6 +273,7 @@ std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>
     if (refusals.empty() || responses.size() - refusals.size() >= majority) {
       const Lock lock(mutex_);
       hopeless_cost_ = std::min(hopeless_cost_, taken_cost_);
+      thread_.post([this] { core_->on_grant(); });
       return std::nullopt;
     }
     if (refusals.size() >= majority) break;
@@ -313,6 +322,12 @@ std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
            (!and_close && status.state == State::kOpen && status.failure.empty() &&
             status.settled_cost == taken_cost_ && end().round_in_shot == 0);
   };
+  const auto end_call = [](ProducerHandle* self) {
+    self->calls_of_seal_--;
+    self->changed_.notify();
+  };
+  calls_of_seal_++;
+  const std::unique_ptr<ProducerHandle, decltype(end_call)> call(this);
   bool asked = false;
   std::optional<Position> sealed_at;
   wait(timeout, [&] {

@@ -51,6 +51,9 @@ class ProducerHandle final : public StreamHandle {
   bool is_sealing();
   /// Whether the next seal will drop what is unacknowledged.
   bool abandoned(bool and_close = false);
+  /// For a seal that has added its rounds: whether the nodes have yet to save or refuse some of which the
+  /// user was told that they can't fit.
+  bool may_yet_abandon();
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
   std::optional<Refusal> wait_for_room(Duration timeout);
   /// For a caller that waits until each `take` is saved, since rounds can't be taken back. From now on
@@ -121,6 +124,8 @@ class ProducerHandle final : public StreamHandle {
   bool knows_last_ = false;  ///< False while opening or sealing.
   uint64_t taken_cost_ = 0;  ///< Invariant: at least the status's `settled_cost`.
   uint64_t seals_ = 0;
+  /// Those under way. Each waits for all that is taken, so other threads may add nothing.
+  std::atomic<uint32_t> calls_of_seal_ = 0;
   std::optional<Round> fitting_length_;  ///< Shots of this length are known to fit the decoder.
   bool closing_ = false;
   /// The user knows that what is unacknowledged now may be lost, so the next seal needn't wait for it.

@@ -96,6 +96,7 @@ class ClusterLine final : public Line {
   Position acknowledged_until() override { return producer_->acknowledged_until(); }
   bool recheck_room(Duration timeout) override { return producer_->recheck_room(timeout); }
   bool abandoned(bool and_close) override { return producer_->abandoned(and_close); }
+  bool may_yet_abandon() override { return producer_->may_yet_abandon(); }
   bool drop_unsaved() override {
     producer_->abandon();
     return producer_->seal(false, Duration::zero()).has_value();

@@ -212,25 +212,19 @@ std::unique_lock<std::mutex> Core::lock_writer() {
 
 bool Core::seal(bool and_close, Duration timeout) {
   const Time deadline = Clock::now() + std::min(timeout, kNoTimeout);
-  std::unique_lock lock(writing_, std::defer_lock);
-  const auto learn_whether_to_drop = [&] {
-    if (!line_->recheck_room(deadline - Clock::now())) return false;
-    lock.lock();
-    is_dropping_ = is_dropping_ || line_->abandoned(and_close);
-    return true;
-  };
-  if (!learn_whether_to_drop()) return false;
-  if (!is_dropping_) {
-    outbox_->seal();
-    lock.unlock();
-    if (!learn_whether_to_drop()) return false;  // The rounds that it held may lack room too.
-  }
+  if (!line_->recheck_room(deadline - Clock::now())) return false;
+  std::unique_lock lock(writing_);
+  is_dropping_ = is_dropping_ || line_->abandoned(and_close);
+  if (!is_dropping_) outbox_->seal();
   const bool was_closed = std::exchange(is_closed_, is_closed_ || and_close);
   lock.unlock();
   on_readable();  // An outcome that is awaited may now never come.
-  const auto is_sealed = [this] {
+  const auto is_sealed = [&] {
     const std::lock_guard again(writing_);
-    return knows_end();
+    if (and_close) return knows_end();
+    const bool is_in_doubt = line_->may_yet_abandon();  // The rounds that it held may lack room too.
+    is_dropping_ = is_dropping_ || line_->abandoned(false);
+    return knows_end() && !is_in_doubt;
   };
   try {
     return readable_.wait(deadline - Clock::now(), is_sealed, check_interrupt_) &&

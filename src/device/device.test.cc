@@ -57,6 +57,29 @@ class DeviceTest : public testing::Test {
   Bytes record_;
 };
 
+TEST_F(DeviceTest, ClosingKeepsEveryRoundThatAnotherThreadAppended) {
+  const RepetitionCode small{3};
+  const Model model = compile_model(small.dem(30), "code");
+  for (int trial = 0; trial < 300; trial++) {
+    Device device(small.circuit(30), model, {}, kEndless);
+    std::atomic<Round> taken = 0;
+    std::jthread appender([&] {
+      const Bytes round(2);
+      try {
+        while (true) taken += device.append_measurements({round}, std::chrono::milliseconds(1)) ? 0 : 1;
+      } catch (const Error& error) {
+        EXPECT_THAT(error.what(), testing::HasSubstr("closed"));
+      }
+    });
+    while (taken < 50) std::this_thread::yield();
+    ASSERT_TRUE(device.close());
+    appender.join();
+    Round corrected = 0;
+    while (const auto update = device.read()) corrected += update->extent.rounds;
+    ASSERT_EQ(corrected, taken);
+  }
+}
+
 TEST_F(DeviceTest, OneThreadAppendsWhileAnotherReads) {
   const auto device = open();
   const std::jthread appender([&] {

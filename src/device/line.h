@@ -40,6 +40,7 @@ class Line {
   /// Call it before sealing or closing.
   virtual bool recheck_room(Duration /*timeout*/) { return true; }
   virtual bool abandoned(bool /*and_close*/) { return false; }
+  virtual bool may_yet_abandon() { return false; }
   /// Seals the shot in which the saved rounds end, and gives up all others. It never waits: call it until it
   /// returns true, and take nothing meanwhile.
   virtual bool drop_unsaved() { return true; }

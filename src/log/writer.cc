@@ -433,6 +433,11 @@ void Writer::forget_refusals(Time now) {
   }
 }
 
+bool Writer::expects_hopeless_refusal() const {
+  return std::ranges::any_of(followers_,
+                             [](const Follower& each) { return each.is_full && each.refusal->is_hopeless; });
+}
+
 std::optional<Refused> Writer::lack_of_room(Time now) {
   if (state() != State::kOpen || campaigning()) return std::nullopt;
   const auto may_take = [&](NodeId node) {

@@ -49,6 +49,8 @@ class Writer final : public Proposer {
   [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);
   /// Asks the replicas again. From now on, only their answers to that make a refusal.
   void forget_refusals(Time now);
+  /// Whether a replica has said that no more of the shot can fit.
+  bool expects_hopeless_refusal() const;
   /// Why the nodes would refuse a further batch until there is room, if they have said so. For as long as
   /// this is called after each other call, it asks them again, since their word of room may be lost.
   std::optional<Refused> lack_of_room(Time now);

@@ -79,6 +79,10 @@ void ProducerCore::recheck() {
                                        });
 }
 
+void ProducerCore::on_grant() {
+  if (unsettled_.empty() && writer_.expects_hopeless_refusal()) writer_.forget_refusals(core_.loop().now());
+}
+
 Pending ProducerCore::ask_for_notes(Round from, size_t first, Callback<Requests::Response> done) {
   std::vector<NodeId> nodes = replicas();
   std::ranges::rotate(nodes, nodes.begin() + first % nodes.size());

@@ -61,6 +61,8 @@ class ProducerCore final : public StreamEnd {
   /// Finds out whether the nodes refuse under the limits that hold now. It has its answer once they say that
   /// the shot can't fit, or save more of it.
   void recheck();
+  /// The nodes have room for the next call, whatever they said as they saved the last.
+  void on_grant();
 
   std::vector<NodeId> replicas() const { return writer_.placement().members(); }
   /// Asks the replicas in turn, from the `first`-th.
