@@ -1,13 +1,13 @@
-# `recover` never took in a late machine whose history had more recoveries
+# `recover` never takes in a late machine whose history had more recoveries
 
-**Found by** a model that wrote none of the code, testing restores.
+**Open.** A model that wrote none of the code found it, testing restores.
 
-**How it showed.** After a backup, a cluster was recovered twice and grew to six. The backup was restored while the sixth machine was away. Once that returned, each `recover` registered it, waited in vain and took it out again. A stream that only it had stayed away.
+**How it showed.** After a backup, a cluster was recovered twice and grew to six. The backup was restored while the sixth machine was away. Once that returned, each `recover` registered it, waited in vain and took it out again. A stream that only it had stayed away, whole on its disk. With four machines, the finder saw the attempt stop the catalog, and the next `recover` mend it.
 
 **Cause.** A node follows no catalog from an earlier recovery than its own copy's. A member says so, and `recover` rebuilds. This machine was no member.
 
-**Fix.** `recover` also rebuilds if a machine that it would add has this cluster's catalog, from a later recovery. In a trial, the streams that had been written since the restore stayed whole. A job that had run since needed a second `recover`, as `status` said.
+**What failed.** `recover` was made to rebuild if a machine that it would add had a catalog from a later recovery. That took the machine in, and a trial kept the streams and the job from after the restore.
+But a rebuild starts from the copy with the highest revision, which was the abandoned one. A second model then saw acknowledged shots of the history in service replaced, a running job fail, and a removed machine come back.
+That is worse than a machine that can't join, so the rule was undone. A fix has to rebuild from the catalog in service.
 
-**Tests:** `recover_rebuilds_for_a_newcomer_with_a_later_recovery`. The script of this name has short time limits, so it is in `tests/bugs/timed/fixed`.
-
-**Cost:** none otherwise.
+**Tests:** `recover_rebuilds_for_a_newcomer_with_a_later_recovery` in `tests/bugs/open`, and the script of this name in `tests/bugs/timed`. Three scripts `recover_for_a_late_machine_*` in `tests/bugs/timed/fixed` show what the undone rule broke.

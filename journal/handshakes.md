@@ -47,4 +47,4 @@ At 6efd12f9 the job's 400 streams ran with their distances capped, so that memor
 | 5 | 51, as it is | 15.5, where the run was ended | Four nodes had no quorum as the job started, and none 8 s later. |
 | All 25 | 15 | 10.9 | The nodes fell behind, and 18 had no quorum after 143 s. The run was ended 190 s after its start, with the job unfinished. |
 
-So with `replicas` a loss at the job's start no longer fed itself, in the one run that had one. Nodes with far too little CPU for their work can still lose the quorum. Whether they do depends on the machine's speed and its other work, so no test pins it.
+So with `replicas` a loss at the job's start no longer fed itself, in the one run that had one. Nodes with far too little CPU for their work can still lose the quorum. Whether they do depends on the machine's speed and its other work, so its script, `a_starved_cluster_keeps_its_quorum`, is in `tests/bugs/timed`. It failed in its one run, at a load average of 280.

@@ -149,15 +149,6 @@ bool was_added_since(const ClusterStatus& status, NodeId id, const Answer<NodeSt
          may_be_later_than(status.catalog, id, *node.reply);
 }
 
-/// Such a machine follows no catalog until one is rebuilt with its copy.
-bool has_newcomer_of_a_later_recovery(const ClusterStatus& status,
-                                      const std::map<NodeId, Answer<NodeStatus>>& unknown) {
-  return std::ranges::any_of(unknown, [&](const auto& node) {
-    return was_added_since(status, node.first, node.second) &&
-           ancestry(status.catalog, node.second.reply->catalog) == Ancestry::kRecovered;
-  });
-}
-
 /// A removed machine that was wiped looks like one that came after the disks were copied. But a machine that
 /// left before a restore is in no running node's file, and has been heard by none.
 void check_has_left(const ClusterFile& file, const ClusterStatus& status, NodeId gone) {
@@ -556,8 +547,7 @@ RecoveryReport Recovery::examine() {
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
   std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);
   if (!catalog_is_sound(now) || !report.left.empty() || has_forgotten_something(now) ||
-      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown) ||
-      has_newcomer_of_a_later_recovery(now, unknown))
+      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
     report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now), gone_);
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);

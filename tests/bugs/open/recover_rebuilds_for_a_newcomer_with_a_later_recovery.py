@@ -35,5 +35,7 @@ lab.put_back(0)
 start(0, 1, 2)
 recover(3)
 start(3)
+assert wait(lambda: "came after the disks were copied: 3" in lab.run("recover")[1], 120)
+assert "to be rebuilt" in lab.run("recover")[1], "it would add node 3, which follows no such catalog"
 recover(4)
 assert lab.read("later", 10, 120) == [(2, shot) for shot in range(10)]
