@@ -451,3 +451,31 @@ The other scripts that moved to `tests/bugs/fixed` are unchanged, and must now p
 No new test lacks an assertion. `one_pass_fewer_shifts_no_shot` and `a_closing_round_at_the_last_pass_time_*` pass on any refusal, and `an_earlier_releases_snapshot_*` on any failure to open the stream.
 That last script needs its kill to beat a note, so a slow machine may miss the case. `a_job_ends_while_three_voters_*` gives a job of 15 s only 75 s, and runs in CI.
 `the_administrator_is_renewed_*` repeats `recover` until it succeeds, so it judges only the renewal.
+
+## From 27a2d61c on
+
+A model that wrote none of the code read the changes up to e6e609fd, and compared the new scripts with their finders' originals. On 2b6f354d it ran, once each, the seven originals of fixed bugs that the repository has only in another form. All passed.
+
+### Looser, narrower or reversed
+
+| Test | Verdict |
+|---|---|
+| `a_flush_ends_while_another_thread_appends`, `a_workers_device_keeps_the_timeout_of_its_seal`, `a_refused_workers_device_closes_by_polling` | **Looser** than their originals: 120 s for 10, 30 and 30. The rest is the same. Each bug was a wait without end, which they still show, but a call that is merely late now passes, even a `seal(timeout=1)` that takes 100 s. |
+| `a_stream_that_recover_brings_back_outlasts_any_minority` | **Looser** than its original, which also asserts that the stream came back. Without that, a stream that its next write creates would pass. It is in `timed/fixed`, so CI doesn't run it. `recover_gives_every_member_*` reads the shots back in CI, but stops no node afterwards. |
+| The `run` fixture of `test_refused_workers.py` | **Looser** in its guard against a hang: 300 s for 60, for every test that uses it. The earlier tests' workers keep their 50 s, and their assertions are the same. |
+| `DeviceTest.ClosingKeepsEveryRound…` | **Narrower** than its finder's script. It has the 300 trials in process, but not the 300 on a cluster, and doesn't check that the last shot ended. |
+| `a_dropped_history_fences_no_live_producer_of_five_nodes` | **Narrower**, and expected to fail. It runs one simulated case, with a restored node away. Its finder's script has real nodes, and also failed with none away. |
+| `recover_rebuilds_for_a_newcomer_*`, `recover_takes_in_a_late_machine_*` | New since 27a2d61c, and then **expected to fail**, since [their fix did harm and was undone](bug-recover_takes_in_a_late_machine_whose_history_had_recoveries.md). The first gained two assertions, and the second is unchanged. The three scripts that show the harm are in `timed/fixed`, so CI wouldn't notice its return. |
+| `recover_for_a_late_machine_brings_back_no_removed_one` | **A smaller case** than its finder's present script: six machines for seven, one last `recover` for two, and 15 s to serve for 10. It asserts the same. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_a_sealed_shots_refusal_isnt_the_next_ones` | **Its timing changed after it hung**, and it is as strict about what is promised. [The test was wrong](bug-test_a_sealed_shots_refusal_isnt_the_next_ones.md): `append` may block while the cluster refuses rounds. An error of either call still fails it, and the round must be saved. A thread that is held up until the limit is raised would miss the case, and pass. |
+| `test_a_colour_code_takes_any_drift`, `run_script` | As strict. The first's body moved into `check_decodes`, and the second keeps 60 s as its default. |
+| `recover_revokes_no_spare_of_a_healthy_cluster` | New, and then stricter: it adds a damaged certificate. |
+| `test_held_rounds_are_dropped_only_*`, `Closing.WaitsForNothing…` | As strict as their finders' scripts, by other means. The first counts corrected rounds, and adds devices and seals. The second holds `close` up by a lost majority, not a slow disk, and wants offers refused meanwhile. |
+| `heralds_before_the_shift_*`, `new_noise_with_crosstalk_is_taken`, `a_stream_serves_after_recover_with_an_old_file` | Unchanged, and must now pass. The last **left CI** for `timed/fixed`. CI has two simulated tests of its cause. |
+
+The other copies differ from their originals only in form. No test was removed.
