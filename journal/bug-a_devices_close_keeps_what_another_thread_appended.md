@@ -11,3 +11,6 @@
 **Tests:** `DeviceTest.ClosingKeepsEveryRoundThatAnotherThreadAppended`, which failed 10 times of 10 without the fix, and `tests/bugs/fixed/a_refused_workers_device_closes_by_polling.py`, with 120 s for its finder's 30, which failed too.
 
 **Cost:** none.
+
+**That fix had a bug too,** which another such model found. It stopped waiting at any refusal. With a node of three down, the first refusal isn't yet hopeless, so 20 of 40 seals raised the error again, and only a second one dropped the rounds.
+A seal now waits until its rounds are saved or hopeless, as a producer's does. The test is `tests/bugs/fixed/a_refused_workers_device_seals_while_a_node_is_down.py`, with 12 trials for its finder's 40.

@@ -108,9 +108,9 @@ bool ProducerHandle::abandoned(bool and_close) {
 
 bool ProducerHandle::may_yet_abandon() {
   const Lock lock(mutex_);
-  hopeless_cost_ = std::min(hopeless_cost_, taken_cost_);
+  if (hopeless_cost_ == kWhateverASealAdds) doubted_cost_ = hopeless_cost_ = taken_cost_;
   const Status& status = this->status();
-  return status.settled_cost < hopeless_cost_ && !status.refusal && status.failure.empty();
+  return status.settled_cost < doubted_cost_ && !is_hopeless(status) && status.failure.empty();
 }
 
 bool ProducerHandle::drops_unsaved(const Status& status, bool and_close) const {

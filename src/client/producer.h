@@ -51,8 +51,8 @@ class ProducerHandle final : public StreamHandle {
   bool is_sealing();
   /// Whether the next seal will drop what is unacknowledged.
   bool abandoned(bool and_close = false);
-  /// For a seal that has added its rounds: whether the nodes have yet to save or refuse some of which the
-  /// user was told that they can't fit.
+  /// For a seal that has added its rounds: whether the nodes have yet to save them, or to find them hopeless,
+  /// after a call that was refused ahead.
   bool may_yet_abandon();
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
   std::optional<Refusal> wait_for_room(Duration timeout);
@@ -133,6 +133,7 @@ class ProducerHandle final : public StreamHandle {
   /// What had been taken when the user was told that it can't fit. While that holds, a mere seal drops it.
   /// After a call that was refused ahead, that goes for the held rounds which a seal adds.
   uint64_t hopeless_cost_ = 0;
+  uint64_t doubted_cost_ = 0;  ///< What had been taken once a seal had added those.
   uint64_t rechecks_ = 0;
   bool is_rechecking_ = false;
   uint64_t held_back_ = 0;
