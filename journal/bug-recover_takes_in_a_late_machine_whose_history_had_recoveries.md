@@ -10,4 +10,7 @@
 But a rebuild starts from the copy with the highest revision, which was the abandoned one. A second model then saw acknowledged shots of the history in service replaced, a running job fail, and a removed machine come back.
 That is worse than a machine that can't join, so the rule was undone. A fix has to rebuild from the catalog in service.
 
-**Tests:** `recover_rebuilds_for_a_newcomer_with_a_later_recovery` in `tests/bugs/open`, and the script of this name in `tests/bugs/timed`. Three scripts `recover_for_a_late_machine_*` in `tests/bugs/timed/fixed` show what the undone rule broke.
+**Two more cases,** both as old as this one. A late machine that has a move which the catalog lacks can't join either: `recover_takes_in_a_late_machine_that_has_a_move`.
+And the vain attempt can stop a healthy stream, if a member was removed since the restore: `recover_for_a_late_machine_brings_back_no_removed_one`. Two of its replicas then wait for the removed machine and the late one. That happened in 2 runs of 2 at ae49ee75, and as often after the rule was undone. Its cause wasn't traced.
+
+**Tests:** `recover_rebuilds_for_a_newcomer_with_a_later_recovery` in `tests/bugs/open`. Those two and the script of this name have short time limits, so they are in `tests/bugs/timed`. Two scripts `recover_for_a_late_machine_*` in `tests/bugs/timed/fixed` show what the undone rule broke.

@@ -17,6 +17,7 @@ lab.start(0, 1, 2, 3, 4)
 for _ in range(2):
     say(done := lab.run("recover", "--yes"))
     assert done[0] == 0 and lab.serve(), done
+assert lab.end_of("night", 1) == 10, "the stream did not come back"
 lab.write("night", 1, 20)
 wait(lambda: len(lab.streams()["night"]["replicas"]) == 5, 30)
 replicas, promise = lab.streams()["night"]["replicas"], lab.status()["promise"]
