@@ -19,3 +19,7 @@ if(SEAMGRID_SANITIZE)
   # As a shared library beside libasan, g++'s libubsan ignores `log_path`.
   add_link_options("$<$<CXX_COMPILER_ID:GNU>:-static-libasan;-static-libubsan>")
 endif()
+if(SEAMGRID_SANITIZE STREQUAL "address,undefined")
+  # Or each process relocates 200 MB of the sanitizers' tables, and some tests start 288 processes.
+  add_link_options(-no-pie)
+endif()

@@ -17,6 +17,7 @@ from runner.suites import SUITES, Entry
 FAILURES = ROOT / "build" / "test-failures"
 LATEST_COSTS = ROOT / "build" / "test-costs.tsv"
 TIME_LIMIT_S = 1800  # Only so that a hang ends with its log.
+RUNS_ALONE = "GridOf288Units"  # Each of these takes tens of GB, and the queue counts only cores.
 SLOWEST_SHOWN = 20
 LOG_LINES_SHOWN = 60
 # Ports and process ids are reused within seconds. With its own, no entry meets another's node or signal.
@@ -51,7 +52,7 @@ def write_queue(folders: dict[Path, Entry], costs: Costs, scratch: Path) -> None
         lines += [
             f"add_test({entry.name} {words})",
             f"set_tests_properties({entry.name} PROPERTIES COST {cost.seconds} PROCESSORS {cost.slots}",
-            f"  TIMEOUT {TIME_LIMIT_S} WORKING_DIRECTORY [[{ROOT}]])",
+            f"  RUN_SERIAL {RUNS_ALONE in entry.name} TIMEOUT {TIME_LIMIT_S} WORKING_DIRECTORY [[{ROOT}]])",
         ]
     (scratch / "CTestTestfile.cmake").write_text("\n".join(lines) + "\n")
 
