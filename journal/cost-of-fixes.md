@@ -69,3 +69,17 @@ These turns are of c689fd7a and e5fb86a4, with no warm-up. Each ran the night as
 | 3 | 7.3, 7.6 | 14.8, 15.3 | 91.1, 96.5 | 60, 104 | 23, **136** | 13, 29 | 0.6, 2.2 |
 
 The sweep's nodes take 3 to 16% more CPU. In the last turn's second job, 86 streams passed 50 ms, which is unexplained. Every first job had streams over 50 ms, on both builds.
+
+## The last code
+
+These turns are of c689fd7a and 51b09c0e, by the first section's method. Nothing was refused, wrong or missing, and no stream's p99 passed 50 ms.
+
+| Turn | Median lag, ms | p99 lag, ms | Nodes, ns a defect | Sweep, ns a defect | Wait for the host's cores, s |
+|---|---|---|---|---|---|
+| Warm-up | 7.6, 9.5 | 15.7, 18.9 | 94.1, 98.7 | 20.2, 20.9 | 7.8, 23.5 |
+| 1 | 7.9, 7.5 | 16.2, 15.0 | 93.7, 92.2 | 20.0, 19.2 | 10.0, 0.4 |
+| 2 | 7.3, 7.6 | 14.7, 15.2 | 91.5, 94.1 | 19.3, 19.7 | 1.1, 0.9 |
+| 3 | 7.3, 8.8 | 14.8, 18.0 | 90.7, 97.5 | 19.2, 20.6 | 1.2, 13.5 |
+| 4 | 7.3, 11.1 | 14.8, **30.8** | 90.3, 98.7 | 19.1, 21.1 | 0.6, 38.9 |
+
+The fixed build's three worse runs are those that waited longest for the host, so they can't tell the code from the host. The one turn that was quiet for both differs by 3 to 4%. In turn 4 one round took 52 ms.
