@@ -7,8 +7,6 @@ And it passed over an id that some node's file lists in silence, so the operator
 
 **Fix.** Beside a healthy cluster, `recover` revokes only for a machine that the catalog has removed, as an interrupted run leaves it. Of every other working certificate it says that it stays valid, and that `machine remove` revokes it.
 
-**What failed.** The first version stopped at a damaged certificate that it would have left alone. One that can't be read now counts as valid.
-
 **Cost.** If old disks resume by themselves, a machine that came and went since the backup looks just like a spare, so it takes that second command.
 
 **Tests:** the script of this name, and `recover_revokes_a_gone_machine_or_says_why_not`. Both failed without the fix.

@@ -339,11 +339,9 @@ void Administration::see_off(NodeId id) const {
   wait_for("the voters to close its connections", [&] { return !status().voters_are_restarting(); });
 }
 
-bool Administration::has_valid_certificate(NodeId id, const Catalog& catalog) const try {
+bool Administration::has_valid_certificate(NodeId id, const Catalog& catalog) const {
   return !std::ranges::all_of(serials_of_node(id, catalog),
                               [&](const std::string& serial) { return catalog.revokes(serial); });
-} catch (const Error&) {
-  return true;  // Its file is damaged, which only a revocation needs to complain of.
 }
 
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.

@@ -14,8 +14,3 @@ assert code == 0, output
 assert lab.serve(120)
 code, output = lab.run("recover", "--gone", 3)
 assert code == 0 and "certificate" not in output, output
-
-lab.write_file(range(4))
-(TMP / "credentials/node3.pem").write_text("damaged")
-code, output = lab.run("recover", "--gone", 3)
-assert code == 0 and "machine remove 3" in output, output
