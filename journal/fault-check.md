@@ -1303,7 +1303,7 @@ Of 56 errors planted in d1's record the mended checker saw 53, and missed three 
 
 Not reached: a single stream's bound, the bounds on undecoded bytes, restores of only a majority, and wrong clocks in etcd or in files' times. No run was added for the fixes since fcde703c, such as those to `recover`, dead checks and shrunken disks.
 
-## The record after the last fix, at 0b79920a
+## The record at 0b79920a
 
 Two small fixes followed the record above, so its whole set ran once more on the last product code, on 16 cores of a busy machine. The harness and checker were unchanged, and an author started them. No run was repeated or cut short.
 **It found no loss. One shot of 682,922 was flagged, so the set's own verdict was a failure.**
@@ -1344,7 +1344,7 @@ Such a stream keeps 0.3.0's model, as it should. With that circuit and those opt
 | A stream that the new client made | 0 | 183 |
 | An empty stream that 0.3.0 had made | 183 | 0 |
 
-## Other checks of the last code
+## Other checks, up to 0b79920a
 
 | Check | Commit | Result |
 |---|---|---|
@@ -1358,3 +1358,130 @@ Such a stream keeps 0.3.0's model, as it should. With that circuit and those opt
 
 `a_majority_resumes_though_one_missed_a_replacement` failed twice under load, and passed three of three alone. With six at once on two cores, none passed, at 0b79920a or at fcde703c.
 The returning node's etcd ends at once. We infer that it had [lost its vote](bug-a_majority_resumes_though_one_lost_its_vote.md) during the slow replacement, which is an open bug.
+
+## The record at ae49ee75
+
+By a model that wrote none of the code, on unchanged programs, about three runs at a time on four cores of a busy machine (load 90 to 160). **It found no loss and no wrong answer,** and one bug: [two devices that open at once can both stop](bug-a_device_paused_while_opening_stops_no_successor.md).
+The set has 39 runs, and ran in parts. It repeats [the earlier set](#the-record-at-fcde703c) with new seeds and at most 130 s of faults a run.
+
+**New in the method**
+- Clients race with no lock to open, append, confirm, close and delete. A shot's bits spell its producer and number, and a new checker that imports nothing of the product judges each call. It saw 45 of 45 planted errors.
+- `recover` of a majority beside an intact node, a stream's own bounds, the bounds on undecoded bytes, and `outcome()` through killed clients.
+- A gap of NaN is flagged if the consumer had the whole shot. A stream that either release may have made must hold, whole, by one of them. The first few runs came before these two rules.
+
+| Run | Nodes, replicas, racks | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| b2 | 3, all | 28 | 52 | 22,218 | 112 | Held |
+| d1 | 3, all | 13 | 69 | 42,727 | 223 | Held |
+| f1 | 3, all | 27 | 71 | 31,494 | 82 | Held |
+| k1 | 9, 3, 3 | 14 | 69 | 21,811 | 111 | Held |
+| k2 | 10, 5, 5 | 28 | 46 | 26,282 | 64 | Held |
+| m1 | 3, all | 38 | 69 | 37,345 | 204 | Held |
+| n1 | 3, all | 25 | 48 | 25,451 | 77 | Held |
+| p2 | 3, all | 19 | 32 | 5,364 | 40 | Held |
+| p3 | 5, all | 16 | 27 | 4,567 | 55 | Held |
+| r9 | 5, all | 28 | 54 | 25,413 | 113 | Held |
+| u1 | 3, all | 24 | 60 | 28,978 | 151 | Held |
+| u2 | 5, 3 | 37 | 73 | 38,251 | 154 | Held |
+| u3 | 3, all | 21 | 46 | 28,711 | 81 | Held |
+| u4 | 6, 3, 3 | 31 | 67 | 39,760 | 95 | Held |
+| u5 | 3, all | 32 | 72 | 28,593 | 79 | Held |
+| w1 | 3, all | 20 | 66 | 42,331 | 212 | Held |
+| w3 | 3, all | 21 | 0 | 0 | 0 | Held |
+| y1 | 3, all | 27 | 87 | 28,955 | 189 | Held |
+| y3 | 3, all | 10 | 54 | 15,708 | 63 | Held |
+| Sum | | 459 | 1,062 | 493,959 | 2,105 | |
+
+Run w3 had only jobs. In all, 23 jobs, 28 timed jobs and 17 jobs of splitting had their undisturbed counts.
+
+| Other runs | What | Result |
+|---|---|---|
+| x2 to x9, xa, xb, xd | Racing clients: 167,495 calls, 5.7 million acknowledged shots, 3.6 million corrections, 384 deletions. The sums take the second x5, and an xd without faults. | Held. xd showed the devices' bug. |
+| o1, xc | `outcome()`: 882 killed clients, 10,133 values | Held |
+| g5, c1b, c3 | Long windows and grids: 64, 39 and 86 faults, 4,717,501 rounds | Held. The longest wait was 23 s. |
+| c2, three times | The same with paused clients: 1,827,113 rounds | **The first was flagged for a hang** (below). The others held. |
+| s1, l1, pn | Five restores of all nodes; four lasting faults; noise set by a device that was paused while opening | Held |
+| Earlier runs of m1, o1, u2, u4 and x5; u5 with another seed; xd with faults; second runs of x7 and pn | Not in the sums | Held |
+| x1, three times | A trial of the racing clients | Two were flagged by the harness's mistake of counting rounds as shots. The third held. |
+
+**The soft shot flagged at 0b79920a was the checker's mistake.** Its bits follow from its key, so it was replayed. 0.3.0's device and the new one differ on it by exactly the three flagged edges, and the cluster's observable was 0.3.0's.
+On real nodes through an upgrade, the shot got 0.3.0's edges in 8 of 8 streams whose 0.3.0 client died just after opening, as promised. Of a new client's own openings, 11 gave the new edges and 67 were refused in mid-upgrade.
+Run u5 leaves such streams on purpose, and the earlier checker flags its record in the same way. That an old client died while opening the flagged stream itself remains an inference, since that record is gone.
+
+**c2's hang.** A forced grid gave nothing for 41 s under constant faults, of which about 18 s were pauses of the client itself. Alone, that stream waits 0.4 s, and 4.7 s beside busy loops. Starved cores are likely, but not proved. From the third run on, the hang's clock leaves out the client's pauses.
+
+Not traced: three flushes that timed out after 30 s in the two runs of x5, whose streams were often full; one opening in xd that a node answered with "doesn't have those rounds at hand"; and a soft lane's silence of 32 s.
+Not checked: speed, and deletions across `recover`. The new checker accepts any error of a handle that has a rival, so it doesn't flag the devices' bug.
+
+## The record at 51b09c0e
+
+By a model that wrote none of the code, on unchanged programs. The method, harness, checkers and seeds are those of [the record at ae49ee75](#the-record-at-ae49ee75). All 39 runs were started as one set, 11 at a time on 18 cores of a busy machine (load up to about 160), and took 10 minutes.
+**It found no loss and no wrong answer. 38 runs held and x9 hit a time limit of the harness, so the set's own verdict was a failure.** Only x9 was repeated.
+
+| Run | Nodes, replicas, racks | Faults | Streams | Whole shots | Sealed | Result |
+|---|---|---|---|---|---|---|
+| b2 | 3, all | 29 | 89 | 46,162 | 187 | Held |
+| d1 | 3, all | 13 | 51 | 28,774 | 96 | Held |
+| f1 | 3, all | 16 | 34 | 23,409 | 51 | Held |
+| k1 | 9, 3, 3 | 19 | 64 | 25,548 | 105 | Held |
+| k2 | 10, 5, 5 | 46 | 61 | 47,531 | 99 | Held |
+| m1 | 3, all | 21 | 36 | 15,614 | 78 | Held |
+| n1 | 3, all | 23 | 30 | 14,748 | 37 | Held |
+| p2 | 3, all | 21 | 32 | 5,512 | 45 | Held |
+| p3 | 5, all | 19 | 31 | 4,778 | 60 | Held |
+| r9 | 5, all | 28 | 49 | 21,156 | 102 | Held |
+| u1 | 3, all | 25 | 59 | 28,946 | 116 | Held |
+| u2 | 5, 3 | 29 | 51 | 23,411 | 85 | Held |
+| u3 | 3, all | 23 | 42 | 23,214 | 58 | Held |
+| u4 | 6, 3, 3 | 36 | 66 | 39,530 | 101 | Held |
+| u5 | 3, all | 37 | 73 | 26,197 | 69 | Held |
+| w1 | 3, all | 20 | 45 | 25,207 | 96 | Held |
+| w3 | 3, all | 24 | 0 | 0 | 0 | Held |
+| y1 | 3, all | 32 | 62 | 17,428 | 95 | Held |
+| y3 | 3, all | 10 | 55 | 22,862 | 81 | Held |
+| Sum | | 471 | 930 | 440,027 | 1,561 | |
+
+Run w3 had only jobs. In all, 21 jobs, 23 timed jobs, 2 sweeps and 23 jobs of splitting had their undisturbed counts, and 19 extensions and 3 killed sweeps had exactly their shots. Four jobs of splitting through an upgrade were within a third.
+
+| Other runs | What | Result |
+|---|---|---|
+| x2 to x8, xa, xb, xd | Racing clients: 185 faults, 240,675 calls, 2,759,148 acknowledged shots, 1,127,004 corrections, 434 deletions | Held. The devices' bug falsely refused eight openings in xa and xd. |
+| x9 | The same at the bounds on undecoded bytes: 12 faults | **Flagged** (below) |
+| o1, xc | `outcome()`: 37 faults, 854 killed clients, 9,854 values | Held |
+| g5, c1b, c2, c3 | Long windows and grids: 68, 39, 39 and 86 faults, 5,646,826 rounds | Held. The longest wait was 5.8 s. |
+| s1, l1, pn | Five restores of all nodes; four lasting faults; noise set by a device that was paused while opening | Held |
+
+**x9: almost surely the harness's limit.** After the faults, one Python client has 150 s to read all that is left, however much that is. With more CPU the producers also write more. Each flagged reader was still advancing, with no error, when it was stopped.
+
+| Run of x9 | Left to read | Read | Longest read of up to 20,000 | Result |
+|---|---|---|---|---|
+| In the set | Over 3.8 million | 3.37 million | 2.5 s | Flagged at 150 s |
+| Again, unchanged, at a lower load | At least 7.8 million | 7.44 million | 0.4 s | Flagged at 150 s |
+| Again, with a limit of 420 s | 7.31 million | All, in about 150 s | 0.5 s | Held |
+| On 0.3.0, unchanged, at the same time | 7.42 million | 7.40 million | 0.4 s | Flagged at 150 s |
+
+On the three flagged records, the checker objects only to what the reader hadn't reached. **So in the first two runs, 453,117 and 393,925 shots of one stream were never checked,** and the reader never opened the last of the four streams.
+
+Silences aren't judged. The longest, up to 68 s, were of programs whose clients spent most of that time compiling, and one of 48 s was of a client refused in mid-upgrade.
+Not traced: other silences of 25 to 46 s in d1, m1, n1 and u2; two flushes that timed out after 30 s in x5, as before; and one warning in k2 that a job's counts couldn't be saved, for a missing file or directory.
+
+## The record after the last change, at bf319590
+
+That commit only undoes a small fix to `recover`. The authors ran the same set, unchanged, on 24 cores. **It found no loss and no wrong answer. 38 of 39 runs held, x9 among them, and x8 was flagged.**
+The 19 main runs had 549 faults, 1,115 streams, 557,908 whole shots and 2,009 sealed ones.
+
+In x8, two producers opened a stream and were told that it is closed, which the checker called a failure with no rival. The record shows another producer's `close` just before both. The checker's rule excuses only a `close` that overlaps or fails.
+So the authors take it for the checker's mistake. Nobody else judged that, and the run wasn't repeated.
+
+## Other checks of the last code
+
+| Check | Commit | Result |
+|---|---|---|
+| The whole CI | 2b6f354d | Stopped at [a limit on memory](bug-the_widest_grids_tests_fit_in_memory.md), with 15 failures or more. |
+| The whole CI | 51b09c0e | All 5,754 passed. |
+| 10,000 seeds of the cluster's simulator | 51b09c0e | All passed. |
+| The 124 scripts of 0.3.0's bugs | 51b09c0e | 120 passed, and 122 of their controls. Three are [replaced](changed-tests.md). `a_power_loss_starts_no_storm_of_takeovers` found the machine too busy to judge. |
+| The 65 checks of earlier releases | 51b09c0e | All passed. |
+| The 154 scripts of earlier bugs | 51b09c0e | 152 passed. The other two are replaced. |
+
+The night as a job and `scripts/upgrade-test` weren't run again after 0b79920a.
