@@ -1,4 +1,4 @@
-"""Errors and time on hand-built graphs, beside PyMatching's on the same shots (journal/true-ratios.md).
+"""Errors and time on hand-built graphs, beside PyMatching's on the same shots (journal/decisions/true-ratios.md).
 
 python bench/ratios.py [GRAPHS_OF_EACH_FAMILY] [SEED]
 """

@@ -26,7 +26,7 @@ BATCH_SECONDS = 0.005
 ENDLESS_ROUNDS = 1500  # An endless stream's rounds come in multiples of this, so that it has whole windows.
 
 # In the order of decode/step_clock.h: cycles a defect under `correlated` on the night, with warm caches
-# and no mispredicted branches. journal/kernel-2.md works them out.
+# and no mispredicted branches. journal/decisions/kernel-2.md works them out.
 FLOORS = {
     "other": 0.0,
     "unpack": 0.6,

@@ -53,7 +53,7 @@ def test_errors_beside_pymatchings(circuit: stim.Circuit, request: pytest.Fixtur
     assert ours["accurate"] < 1.08 * correlated
     assert ours["ensemble"] < min(0.9 * correlated, ours["accurate"])
     if request.node.callspec.id == "biased":
-        reason = "journal/bug-ensemble_gains_a_tenth_under_biased_noise.md"
+        reason = "journal/bugs/decoding/bug-ensemble_gains_a_tenth_under_biased_noise.md"
         request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     assert ours["ensemble"] < 0.9 * min(correlated, ours["accurate"])
 

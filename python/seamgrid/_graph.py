@@ -28,7 +28,7 @@ MAX_OBSERVABLES = 4096
 _WEIGHT_RANGE = (-30, 600)
 _CLEARLY_LIKELY = 0.5 + 1e-9  # As in the compiler.
 _MEDIAN_LOG_ODDS = math.log(99)  # That of a 1% error. Stored models depend on it.
-_CLOSE = 3  # The kernel blurs weights that lie further apart (journal/true-ratios.md).
+_CLOSE = 3  # The kernel blurs weights that lie further apart (journal/decisions/true-ratios.md).
 
 
 @dataclass(frozen=True)

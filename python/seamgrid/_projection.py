@@ -1,4 +1,4 @@
-"""Projects a rate to larger distances than were run. journal/projections.md has the evidence.
+"""Projects a rate to larger distances than were run. journal/decisions/projections.md has the evidence.
 
 Rates follow A d^power / Λ^(d/2) better than any straight line, but a sweep can't measure the power that will
 hold far beyond its distances. So an interval covers the fits with every plausible one.

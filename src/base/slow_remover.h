@@ -12,7 +12,7 @@ namespace seamgrid {
 
 /// Removes a file's name at once, and frees its blocks a few at a time. A file system that discards freed
 /// blocks holds up every sync meanwhile, and all of a stream's replicas free the same things together. See
-/// journal/many-streams.md. For any threads.
+/// journal/measurements/many-streams.md. For any threads.
 class SlowRemover {
  public:
   struct Policy {

@@ -13,7 +13,7 @@ namespace seamgrid {
 /// the thread ran and waited for a core. In the rest of the time it slept, or its host took the core.
 ///
 /// It is off without that variable, since a busy host would fill the log. Set it to 10 or so to find out why
-/// many streams are late together. See journal/stalls.md.
+/// many streams are late together. See journal/measurements/stalls.md.
 class StallLog {
  public:
   /// Use it only on the thread that made it. With zero, it is off.

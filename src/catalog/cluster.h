@@ -16,7 +16,7 @@ constexpr NodeId kMaxNodeId = 999;
 /// With fewer copies, no machine could fail.
 constexpr size_t kLeastReplicas = 3;
 /// The catalog's voters. Without `replicas`, streams outlast any minority of the nodes, and so must the
-/// catalog: then every node votes, up to `kMaxVoters`. See journal/voters.md.
+/// catalog: then every node votes, up to `kMaxVoters`. See journal/decisions/voters.md.
 constexpr size_t kUsualVoters = 5;
 constexpr size_t kMaxVoters = 15;
 
@@ -79,7 +79,7 @@ struct ClusterFile {
   std::vector<Member> nodes;
   /// Copies of each new stream. With 3 or 5, throughput grows with the machines. It is off, for one copy on
   /// every node, because a stream then survives any minority of the cluster. Set it past five machines. See
-  /// journal/scaling.md.
+  /// journal/measurements/scaling.md.
   uint32_t replicas = 0;
   Limits limits;
   /// The directory of certificates. Empty for a cluster without TLS, whose hosts are all loopback.

@@ -1,7 +1,7 @@
 #pragma once
 
 // Converts what version 0.1.0 stored, as it is read. No node of that version runs beside this program: they
-// can't exchange frames, and it can't read what this one writes. See journal/first-release.md.
+// can't exchange frames, and it can't read what this one writes. See journal/decisions/first-release.md.
 
 #include "catalog/index.h"
 

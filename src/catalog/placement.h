@@ -1,6 +1,6 @@
 #pragma once
 
-// Which nodes get a stream's copies. journal/cells.md has the designs that were tried.
+// Which nodes get a stream's copies. journal/decisions/cells.md has the designs that were tried.
 
 #include "catalog/cells.h"
 #include "catalog/edit.h"

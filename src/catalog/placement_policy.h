@@ -4,7 +4,7 @@
 
 namespace seamgrid {
 
-/// See journal/cells.md and journal/racks.md.
+/// See journal/decisions/cells.md and journal/decisions/racks.md.
 struct PlacementPolicy {
   /// Cells smaller than this are paired as neighbours.
   static constexpr size_t kLeastNeighbours = 5;

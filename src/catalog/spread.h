@@ -1,7 +1,7 @@
 #pragma once
 
 // How far nodes are spread over machines and racks. The copies of a stream and the catalog's voters go by
-// this one measure. See journal/racks.md.
+// this one measure. See journal/decisions/racks.md.
 
 #include <compare>
 #include <optional>

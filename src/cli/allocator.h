@@ -12,7 +12,8 @@ void keep_heap_warm();
 void share_warm_heap();
 
 /// For a process that makes rounds. Freed memory is kept for minutes and not seconds, so that a steady load
-/// takes no fresh pages, and a thread of its own gives the rest back. See journal/client-cost.md.
+/// takes no fresh pages, and a thread of its own gives the rest back. See
+/// journal/measurements/client-cost.md.
 void keep_freed_memory();
 
 /// Touches the next `bytes` that the calling thread will allocate, a multiple of 2 MiB.

@@ -40,7 +40,7 @@ struct StreamOptions {
   std::function<void(Round)> on_acknowledged;
   /// A new stream's clients and nodes gather nothing, and so answer within about one sync. It is off because
   /// those nodes then wake for every batch of every stream. Turn it on for a device that waits for its
-  /// corrections. See journal/low-latency.md.
+  /// corrections. See journal/decisions/low-latency.md.
   bool low_latency = false;
 };
 

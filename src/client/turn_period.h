@@ -11,7 +11,7 @@ namespace seamgrid {
 /// A turn writes to every link, so with more of them the period is longer at the same load. Among few streams
 /// it goes by the load, since their producers may be waiting for each answer. Among many it stays near a
 /// millisecond, or a loop at a tenth of its load would spend more on turns than on batches. See
-/// journal/client-cost.md.
+/// journal/measurements/client-cost.md.
 inline Duration turn_period(double batches_per_s, size_t links, size_t streams) {
   constexpr double kLoadForMillisecond = 48'000;
   constexpr double kManyStreams = 32;

@@ -17,7 +17,7 @@ struct LocalAccess {
   /// Who started the node. Root and the user that the node runs as count too.
   uid_t owner = getuid();
   /// Anyone who can connect. It is off by default, since each could read and delete all the others' streams.
-  /// Turn it on for a machine whose users trust each other. See journal/local-clusters.md.
+  /// Turn it on for a machine whose users trust each other. See journal/decisions/local-clusters.md.
   bool shared = false;
 
   /// For a `local_peer_name`.

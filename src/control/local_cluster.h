@@ -19,7 +19,7 @@ struct LocalClusterOptions {
   std::optional<NodeId> only;
   /// A new cluster gets credentials, so that several Unix users can share it, each kept to their own streams.
   /// It is off because it encrypts every copy of every round, and one owner needs none of that. Turn it on
-  /// for colleagues. See journal/local-clusters.md.
+  /// for colleagues. See journal/decisions/local-clusters.md.
   bool tls = false;
   /// See `LocalAccess`.
   bool shared = false;

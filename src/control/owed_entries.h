@@ -5,7 +5,8 @@
 namespace seamgrid {
 
 /// What each stream may have acknowledged when a status was gathered. A node that missed a writer altogether
-/// can't know what it lacks, so only the asker can tell. See journal/bug-recover_copies_every_stream.md.
+/// can't know what it lacks, so only the asker can tell. See
+/// journal/bugs/recovery/bug-recover_copies_every_stream.md.
 class OwedEntries {
  public:
   /// It goes by the whole replicas. Another's log may be of a history that was given up, and it may have

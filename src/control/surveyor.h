@@ -7,8 +7,8 @@
 namespace seamgrid {
 
 /// As `ControlClient::survey`, on connections that it keeps. Without a quorum the nodes ask each other
-/// several times a second, and handshakes would take the cores that etcd needs. See journal/handshakes.md.
-/// Any number of threads may use it.
+/// several times a second, and handshakes would take the cores that etcd needs. See
+/// journal/decisions/handshakes.md. Any number of threads may use it.
 class Surveyor {
  public:
   explicit Surveyor(const ControlClient& client, Duration timeout = std::chrono::seconds(1))

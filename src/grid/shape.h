@@ -31,7 +31,7 @@ enum class Cuts : uint8_t {
   kBalanced,
   /// Boxes get equal room. With two modules in a row and an even `x`, a cut lies on the seam. That is the
   /// worst
-  /// case for a grid, so choose it only to measure the messages there. See journal/settling.md.
+  /// case for a grid, so choose it only to measure the messages there. See journal/decisions/settling.md.
   kEven,
 };
 

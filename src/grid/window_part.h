@@ -14,7 +14,7 @@ namespace seamgrid {
 enum class Effort : uint8_t {
   kBounded,  ///< The window fails once one unit would long have finished.
   /// Shows a grid's own tail, which has no bound near percolation. Only for measuring. See
-  /// journal/flat-time.md.
+  /// journal/measurements/flat-time.md.
   kUnbounded,
 };
 

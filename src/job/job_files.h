@@ -50,7 +50,7 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
 std::map<NodeId, Member> counting_members(std::map<NodeId, Member> members);
 
 /// Whether these nodes may act for a majority that is away. What most of etcd's voters hold is as safe as the
-/// record that names it. See journal/jobs-without-a-majority.md.
+/// record that names it. See journal/decisions/jobs-without-a-majority.md.
 bool stand_in_for_a_majority(const std::set<NodeId>& nodes, const std::vector<NodeId>& voters);
 std::map<NodeId, Member> voters_among(std::map<NodeId, Member> members, const std::vector<NodeId>& voters);
 /// Asks the nodes. Returns the voters if those that answer `stand_in_for_a_majority`, and otherwise none.

@@ -4,7 +4,7 @@
 
 namespace seamgrid {
 
-/// The times and sizes by which jobs run. journal/jobs.md has the reasons.
+/// The times and sizes by which jobs run. journal/decisions/jobs.md has the reasons.
 struct JobPolicy {
   using Ms = std::chrono::milliseconds;
 

@@ -6,7 +6,8 @@
 
 namespace seamgrid {
 
-/// Evens out the work between cells, as when one is short of fit machines. See journal/placement-by-work.md.
+/// Evens out the work between cells, as when one is short of fit machines. See
+/// journal/decisions/placement-by-work.md.
 ///
 /// A busy generator asks its *stand-ins* in turn: in each of the next few
 /// cells, the machine that could best take its place in a stream. One that has room chooses a stream, and

@@ -4,7 +4,8 @@
 
 namespace seamgrid {
 
-/// The times and sizes by which streams move between generators. journal/hand-over.md has the reasons.
+/// The times and sizes by which streams move between generators. journal/decisions/hand-over.md has the
+/// reasons.
 struct TakeoverPolicy {
   using Ms = std::chrono::milliseconds;
 
@@ -21,7 +22,7 @@ struct TakeoverPolicy {
   static constexpr Duration kPatience = Ms(250);
   /// On full links, beats wait behind rounds, and each takeover adds more. So both take this many times the
   /// worst recent delay of most peers' beats, if that is longer.
-  /// journal/bug-a_power_loss_starts_no_storm_of_takeovers.md.
+  /// journal/bugs/log/bug-a_power_loss_starts_no_storm_of_takeovers.md.
   static constexpr int kPatiencePerDelay = 4;
   static constexpr Duration kDelayMemory = Ms(8000);
   /// A stream that has been held up for this long is given up to those that keep up, however fit its own

@@ -12,8 +12,8 @@ constexpr Weight kNearlyFree = 2 * kMinWeight;
 
 /// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
 bool has_dead_check(const Model& model);
-/// Union-find makes several times matching's errors where most edges end in hubs (journal/hubs.md), or a
-/// check is dead.
+/// Union-find makes several times matching's errors where most edges end in hubs (journal/decisions/hubs.md),
+/// or a check is dead.
 bool needs_matching(const Model& model);
 /// Such a model gets kMatchedVersion, with itself as its `former`. Any other is returned as it is.
 Model matched_if_needed(const Model& model);

@@ -42,7 +42,7 @@ void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
 /// BBR keeps only four packets in flight for 200 ms of every 10 s, which makes all of a link's streams late.
 /// Reno is the one kind that every user may choose. Call it before connecting or accepting, since BBR's
-/// pacing would outlast it. See journal/stalls.md.
+/// pacing would outlast it. See journal/measurements/stalls.md.
 void avoid_bbr(int socket) {
   constexpr std::string_view kReno = "reno";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());

@@ -8,7 +8,7 @@ namespace seamgrid {
 
 /// Lets a node decode batches while they are still being saved. It holds each correction until all that it
 /// depends on is committed, or lets it go early to a client that will see the commit first. See
-/// journal/node-loop.md and journal/early-corrections.md.
+/// journal/decisions/node-loop.md and journal/decisions/early-corrections.md.
 class CommitGate {
  public:
   struct Passed {

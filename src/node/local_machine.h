@@ -15,7 +15,7 @@ struct LocalMachineOptions {
   /// Optional: called first on each thread beside the loop that allocates the rounds' memory.
   Loop::Task on_socket_thread;
   /// The pool and every connection get the threads that they have on a large, busy machine. Elsewhere those
-  /// only add hand-offs, so it is for fault tests. See journal/socket-threads.md.
+  /// only add hand-offs, so it is for fault tests. See journal/decisions/socket-threads.md.
   bool uses_all_threads = false;
 };
 

@@ -26,7 +26,7 @@ constexpr Duration kLongestQueue = 10s;
 constexpr size_t kMaxParkedBytes = size_t{32} << 20;
 constexpr size_t kParkedOverhead = 512;
 constexpr size_t kMaxOpenRequests = 4096;
-/// So many streams fit in the first-level cache. See journal/batch-cost.md.
+/// So many streams fit in the first-level cache. See journal/measurements/batch-cost.md.
 constexpr size_t kPrefetchedTogether = 16;
 
 /// The one stream that a message is for, if it needs the node to be ready for that stream.

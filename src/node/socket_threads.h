@@ -12,7 +12,7 @@ struct Arrival {
 
 /// Threads that do for a busy loop what needs none of its state: system calls, TLS, checksums and unpacking.
 /// A connection starts on the loop, where it costs no hand-offs, and moves when both are busy. It never moves
-/// back. See journal/socket-threads.md.
+/// back. See journal/decisions/socket-threads.md.
 class SocketThreads {
  public:
   struct Policy {

@@ -9,7 +9,7 @@ namespace seamgrid {
 
 /// Bounds the uncommitted tails that wait to be written to one connection. A proposer repeats its bid until a
 /// promise arrives, and each promise carries the whole tail, so on a busy link the answers would crowd each
-/// other out for good. One that is left out is asked for again. See journal/fault-check.md.
+/// other out for good. One that is left out is asked for again. See journal/measurements/fault-check.md.
 class TailLimit {
  public:
   static constexpr size_t kMostBytes = size_t{2} << 20;

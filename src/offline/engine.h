@@ -29,20 +29,21 @@ struct Shot {
 struct EngineOptions {
   Rule rule = kDefaultRule;
   /// Plain code that shares nothing with the kernel. It is off because it is tens of times slower. Turn it on
-  /// to check a result. See journal/rule.md.
+  /// to check a result. See journal/decisions/rule.md.
   bool use_reference = false;
   /// Shots are independent, so each thread adds about a core's speed. It is 1 because sinter and batch
-  /// systems already run a decoder on each core. Raise it for one large file. See journal/kernel.md.
+  /// systems already run a decoder on each core. Raise it for one large file. See
+  /// journal/decisions/kernel.md.
   uint32_t threads = 1;
   /// Splits each window over units, which shortens a large window's latency. It is off because a file has no
   /// deadline, and threads get more from the same cores. Turn it on to check or time a shape. See
-  /// journal/flat-time.md.
+  /// journal/measurements/flat-time.md.
   std::optional<GridShape> grid;
   /// Unset, the grid runs its quickest protocol. Set it only to check or time settle-alone on a shape that a
-  /// chain can run. See journal/settling.md.
+  /// chain can run. See journal/decisions/settling.md.
   std::optional<GridProtocol> protocol;
   /// Gives each shot its gaps. It is off because they take longer than decoding. Turn it on to discard
-  /// doubtful shots. See journal/gap.md.
+  /// doubtful shots. See journal/decisions/gap.md.
   bool finds_gaps = false;
   Path program = "/proc/self/exe";  ///< Runs a grid's units.
   Path cluster_file;

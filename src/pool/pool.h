@@ -29,7 +29,7 @@ struct PoolSeams;
 enum class LateWindows : uint8_t {
   kRepeat,  ///< Other units get it too, and the first answer wins.
   /// Saves the work of retries, and lets a benchmark time a grid's own tail. It is off because one stopped
-  /// unit then stops its streams. Turn it on only to measure. See journal/stragglers.md.
+  /// unit then stops its streams. Turn it on only to measure. See journal/decisions/stragglers.md.
   kWait,
 };
 
@@ -39,7 +39,7 @@ struct PoolOptions {
   Path program = "/proc/self/exe";
   /// How long a unit with nothing to do polls before it sleeps, and the pool's thread likewise. It saves a
   /// wake-up of 10 to 40 µs on each window. It is off because it fills every core at any load. Turn it on to
-  /// time single windows, with a core for each unit. See journal/flat-time.md.
+  /// time single windows, with a core for each unit. See journal/measurements/flat-time.md.
   Duration spin{};
   LateWindows late_windows = LateWindows::kRepeat;
 };

@@ -8,7 +8,7 @@ namespace seamgrid {
 /// lock. Its figures may be a tenth of a second old.
 ///
 /// A pool's work is about half of a node's when the node decodes all that it saves, and grows with its units.
-/// See journal/node-loop.md.
+/// See journal/decisions/node-loop.md.
 class PoolThread final : public Decoders {
  public:
   /// With fewer, one loop has time for both, and a second thread would only add wake-ups and lag.

@@ -10,7 +10,7 @@ namespace seamgrid {
 /// Chooses how often a loop turns. A turn costs a wake-up, a write to each link and in a node a journal
 /// frame, however little it carries, and a round waits for several turns. So a quiet loop answers at once,
 /// and the period grows with the number of batches that it would otherwise wake for. See
-/// journal/node-loop.md.
+/// journal/decisions/node-loop.md.
 class TurnClock {
  public:
   static constexpr Duration kLongestPeriod = std::chrono::milliseconds(2);

@@ -1,4 +1,5 @@
-// Losing racks, and being given them, under load, on the real code. journal/racks.md has the figures.
+// Losing racks, and being given them, under load, on the real code. journal/decisions/racks.md has the
+// figures.
 
 #include <gmock/gmock.h>
 

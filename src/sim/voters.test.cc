@@ -1,4 +1,5 @@
-// Replacing and spreading the catalog's voters, on the real code. journal/voters.md has the figures.
+// Replacing and spreading the catalog's voters, on the real code. journal/decisions/voters.md has the
+// figures.
 
 #include <gmock/gmock.h>
 

@@ -7,7 +7,7 @@ namespace seamgrid {
 
 /// Compares the rounds that an entry states for its Stim file, by which rates per round are divided, with
 /// the file's own. Throws `Error` if its coordinates contradict them, and returns a warning if they are only
-/// in doubt. journal/stated-rounds.md has the reasons for the bounds.
+/// in doubt. journal/decisions/stated-rounds.md has the reasons for the bounds.
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const Device& device);
 
 /// The steps of its detectors' coordinate that is time, if just one may be.

@@ -60,10 +60,10 @@ struct StreamEntry {
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
   /// Sends a point without a clock through the nodes, which exercises them. It is off because saving rounds
   /// that can be drawn again only costs time. Turn it on to load or test a cluster. See
-  /// journal/unlogged-points.md.
+  /// journal/decisions/unlogged-points.md.
   bool logged = false;
   /// Counts the shots by their gaps too. It is off because gaps take longer than decoding. Turn it on for the
-  /// error rate against the share discarded. See journal/gap.md.
+  /// error rate against the share discarded. See journal/decisions/gap.md.
   bool gaps = false;
   Burst burst;
   double start_s = 0;
@@ -71,7 +71,7 @@ struct StreamEntry {
   StopRules stop_rules;
   std::optional<ConsumerStall> consumer_stall;
   /// Splitting reaches rates of 1e-15 in minutes. It is off because it gives no shots, and counting is
-  /// quicker above about 1e-6 a shot. Turn it on below that. See journal/splitting.md.
+  /// quicker above about 1e-6 a shot. Turn it on below that. See journal/decisions/splitting.md.
   Estimator estimator = Estimator::kCounting;
   double max_relative_error = 0;  ///< At which splitting stops, or 0. For counting it is in `stop_rules`.
   Postselection postselection;

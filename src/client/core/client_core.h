@@ -15,7 +15,8 @@ class StreamEnd;
 /// touched tells its owner once, and each connection is written at most once.
 class ClientCore {
  public:
-  /// For `Links::flush`. A client with few streams has little to gather. See journal/packets-and-waits.md.
+  /// For `Links::flush`. A client with few streams has little to gather. See
+  /// journal/measurements/packets-and-waits.md.
   static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
   static constexpr Duration kRestPerOtherStream = std::chrono::microseconds(100);
 

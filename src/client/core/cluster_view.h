@@ -9,7 +9,7 @@
 
 namespace seamgrid {
 
-/// Every figure by which a client chooses among replicas. journal/routing.md says what each gains.
+/// Every figure by which a client chooses among replicas. journal/decisions/routing.md says what each gains.
 namespace routing {
 
 using std::chrono::milliseconds;
@@ -21,7 +21,7 @@ constexpr Backoff kProbation{milliseconds(1000), milliseconds(32000)};
 constexpr Duration kRelayFor = milliseconds(300);
 /// Relaying costs a second node every byte, and gains nothing if the replica itself is late. So the direct
 /// way must take twice as long as a trial through another node, and this much more. See
-/// journal/late-replicas.md.
+/// journal/decisions/late-replicas.md.
 constexpr Duration kRelayMustGain = milliseconds(10);
 /// The longest that a backlog excuses a lag.
 constexpr Duration kLongestDrain = milliseconds(3000);

@@ -8,7 +8,7 @@
 namespace seamgrid {
 
 /// The corrections that have come for a consumer, until they may be delivered. See
-/// journal/early-corrections.md.
+/// journal/decisions/early-corrections.md.
 ///
 /// Invariant: an early correction leaves only once this client's own writer has seen its very mark on a
 /// majority. Equal marks mean equal entries, so its rounds are synced, and are not ones that a fence or a

@@ -5,7 +5,7 @@
 
 namespace seamgrid {
 
-/// When etcd's members are looked at, given up and replaced. See journal/voters.md.
+/// When etcd's members are looked at, given up and replaced. See journal/decisions/voters.md.
 struct MembershipPolicy {
   using Ms = std::chrono::milliseconds;
 

@@ -10,7 +10,7 @@ namespace seamgrid {
 
 /// Passes the writes that a node's watch receives on to the nodes that follow the same member of etcd. etcd's
 /// gateway takes about 50 us for each write and watcher, on one thread, and a job makes thousands of writes
-/// at once. See journal/catalog-fan-out.md.
+/// at once. See journal/decisions/catalog-fan-out.md.
 class WriteRelay {
  public:
   struct Policy {

@@ -1,7 +1,7 @@
 #pragma once
 
-// Every figure of docs/rule-ensemble.md, for the fast path and the reference. journal/ensemble.md says what
-// each gains. A change to any of them changes edges, and so takes a new version of the rules.
+// Every figure of docs/rule-ensemble.md, for the fast path and the reference. journal/decisions/ensemble.md
+// says what each gains. A change to any of them changes edges, and so takes a new version of the rules.
 
 #include <algorithm>
 #include <array>

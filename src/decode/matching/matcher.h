@@ -5,7 +5,7 @@
 namespace seamgrid::matching {
 
 /// Finds a lightest correction, by Edmonds's blossom algorithm on regions that flood the graph, as in Higgott
-/// and Gidney's sparse blossom (journal/hubs.md). One for each thread, for any graph.
+/// and Gidney's sparse blossom (journal/decisions/hubs.md). One for each thread, for any graph.
 ///
 /// Each unmatched region is the root of a *tree*, whose levels grow and shrink in turn. A region that
 /// shrinks has one child, which is its match. All regions outside the trees are matched, and stand still.

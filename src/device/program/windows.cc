@@ -9,7 +9,8 @@
 namespace seamgrid::device {
 namespace {
 
-/// A program waits for its outcomes, so its core is far shorter than a memory's. See journal/programs.md.
+/// A program waits for its outcomes, so its core is far shorter than a memory's. See
+/// journal/decisions/programs.md.
 constexpr uint32_t kCoreInBuffers = 1;
 
 }  // namespace

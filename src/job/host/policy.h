@@ -4,7 +4,7 @@
 
 namespace seamgrid {
 
-/// The times of a node's part in jobs. journal/job-links.md has the reasons.
+/// The times of a node's part in jobs. journal/decisions/job-links.md has the reasons.
 struct HostPolicy {
   using Ms = std::chrono::milliseconds;
 

@@ -4,8 +4,8 @@
 
 namespace seamgrid {
 
-/// The times and sizes of the lead, and of a generator's dealings with it. journal/job-links.md has the
-/// reasons.
+/// The times and sizes of the lead, and of a generator's dealings with it. journal/decisions/job-links.md has
+/// the reasons.
 struct LeadPolicy {
   using Ms = std::chrono::milliseconds;
 
@@ -18,7 +18,7 @@ struct LeadPolicy {
   /// One that has kept failing for this long lets another try.
   static constexpr Duration kGiveWayAfter = Ms(10'000);
   /// One that follows the catalog, but has had no majority for this long, makes do with most voters.
-  /// See journal/jobs-without-a-majority.md.
+  /// See journal/decisions/jobs-without-a-majority.md.
   static constexpr Duration kAwaitMajority = Ms(15'000);
   /// One that has a majority, but not those voters, tells them so through the catalog this often.
   static constexpr Duration kSignEvery = Ms(3000);

@@ -8,7 +8,7 @@
 
 namespace seamgrid::roundlog {
 
-/// The times and sizes by which a replica copies. journal/returns.md says what each gains.
+/// The times and sizes by which a replica copies. journal/decisions/returns.md says what each gains.
 struct RepairPolicy {
   using Ms = std::chrono::milliseconds;
 

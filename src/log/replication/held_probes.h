@@ -9,7 +9,8 @@ namespace seamgrid::roundlog {
 
 /// A replica that rejoins answers its writer's latest probe once it is level, which is as safe as any late
 /// message. A writer sends at once all that an answer lacks, and the writers of a node that was away probe at
-/// the same moments. This way the rounds come through `Repair`, at its pace. See journal/returns.md.
+/// the same moments. This way the rounds come through `Repair`, at its pace. See
+/// journal/decisions/returns.md.
 class HeldProbes {
  public:
   struct Probe {

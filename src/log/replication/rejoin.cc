@@ -14,7 +14,7 @@ constexpr uint32_t kMostUnanswered = 22;
 /// About 10 s. The source may have gone back since it answered.
 constexpr uint32_t kRetriesPerRequestWhileCopying = 64;
 // A node that returns asks about its streams in turns, a retry apart, for up to 2 s. A busy peer takes long
-// to get over hundreds of questions at once. See journal/returns.md.
+// to get over hundreds of questions at once. See journal/decisions/returns.md.
 constexpr size_t kStreamsPerTurn = 48;
 constexpr size_t kMostTurns = 13;
 

@@ -47,7 +47,7 @@ TEST_P(FalseCursor, MakesNoNodeUnhealthy) {
 INSTANTIATE_TEST_SUITE_P(Lies, FalseCursor,
                          testing::Values(Progress{}, Progress{{14, 2, 0}, 0}, Progress{{14, 9, 0}, 14}));
 
-/// A known issue: journal/bug-a_false_commit_makes_no_node_unhealthy.md.
+/// A known issue: journal/bugs/log/bug-a_false_commit_makes_no_node_unhealthy.md.
 TEST_F(FalseClaims, DISABLED_ACommitOfOtherEntriesOnEachReplicaMakesNoNodeUnhealthy) {
   producer.reset();
   const Epoch epoch{.generation = 9, .owner = 5};

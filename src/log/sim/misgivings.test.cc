@@ -65,7 +65,7 @@ TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
   expect_to_wait_for_node_1();
 }
 
-/// A known issue: journal/bug-old_disks_resume_unnoticed.md.
+/// A known issue: journal/bugs/recovery/bug-old_disks_resume_unnoticed.md.
 TEST_F(Misgivings, DISABLED_AWholeDiskThatIsRolledBackWaitsToo) {
   put_back_beside_absent_peer(setting("CONTROL", 0) != 0);
   expect_to_wait_for_node_1();

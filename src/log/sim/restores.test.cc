@@ -852,7 +852,7 @@ struct UnheardResumption : LongAbsence {
 
 TEST_F(UnheardResumption, EndsInNoReport) { expect_no_report_after_power_loss(); }
 
-/// A known issue: journal/bug-a_returning_replica_reports_no_false_loss.md.
+/// A known issue: journal/bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md.
 TEST_F(UnheardResumption, DISABLED_EndsInNoReportThoughRoundsCameUnderIt) {
   ASSERT_TRUE(reopen() && append(7));
   if (setting("CONTROL", 0) != 0) world.run_for(30s);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Every figure by which a pool schedules. journal/scheduler.md says what each gains.
+// Every figure by which a pool schedules. journal/decisions/scheduler.md says what each gains.
 
 #include "base/clock.h"
 
@@ -17,7 +17,7 @@ constexpr Duration kJobTarget = milliseconds(1);
 constexpr Duration kReadAheadPerUnit = milliseconds(20);
 /// Streams that resume from their cursors come together, each with a second of work. So for this long a new
 /// one reads ahead only while less than this waits for each unit, or other streams have next to no load.
-/// journal/returns.md has the gain.
+/// journal/decisions/returns.md has the gain.
 constexpr Duration kNewStream = milliseconds(2000);
 constexpr Duration kShortQueue = milliseconds(3);
 constexpr double kNoLoad = 1e-4;
@@ -67,7 +67,7 @@ constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 /// For this long after a window with a clock, background windows past `kLongestBox` get no grid.
 constexpr Duration kClockMemory = std::chrono::seconds(10);
 
-// Legs. journal/legs.md.
+// Legs. journal/decisions/legs.md.
 
 /// A leg must save its window's end this much work, since it takes a tenth more CPU time, and its scout's.
 constexpr Duration kLeastLeg = microseconds(2500);
@@ -107,7 +107,8 @@ constexpr Duration kSpinForNeighbours = milliseconds(2);
 /// one that is only slow would waste its work. Both double with each attempt. A late grid is cancelled.
 constexpr Duration kTimeout = milliseconds(10);
 /// None of the kernel's steps takes half of an order's time. So after that half and this much without one, a
-/// core has stalled, and a window's second attempt starts beside its first. journal/grids-in-service.md.
+/// core has stalled, and a window's second attempt starts beside its first.
+/// journal/decisions/grids-in-service.md.
 constexpr Duration kStall = milliseconds(2);
 static_assert(kSpinForNeighbours <= kStall && kStall < kTimeout);
 /// The same where the system may starve a worker, or a grid that was asked for would start from nothing.

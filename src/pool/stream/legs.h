@@ -1,7 +1,7 @@
 #pragma once
 
 // A long window whose rounds come slowly is decoded in legs (grid/window_part.h), so that little is left to
-// do after its last round. journal/legs.md has the gains.
+// do after its last round. journal/decisions/legs.md has the gains.
 
 #include "grid/window_part.h"
 #include "pool/job.h"

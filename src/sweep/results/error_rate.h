@@ -32,7 +32,7 @@ struct ErrorRate {
   std::optional<Estimate> per_round;
 };
 
-/// `rounds` are those of a shot, or kEndless. journal/sweep-results.md derives the rate per round.
+/// `rounds` are those of a shot, or kEndless. journal/decisions/sweep-results.md derives the rate per round.
 ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t observables);
 /// The same from runs of splitting. The interval is from their spread.
 ErrorRate split_rate(const SplitTally& tally, std::optional<Round> rounds, uint32_t observables);

@@ -18,7 +18,7 @@ constexpr double kPartDefects = 32 << 10;
 constexpr double kPartDefectsForLowLatency = 8 << 10;
 constexpr Duration kShortestPart = std::chrono::microseconds(300);
 /// The last part of a window of several is this short, if that is half a part or less, so that the units
-/// decode the others meanwhile. journal/legs.md.
+/// decode the others meanwhile. journal/decisions/legs.md.
 constexpr Duration kLastPart = std::chrono::milliseconds(60);
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 /// A window that waits because its stream lags looks this often whether that is still so.

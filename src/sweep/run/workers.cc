@@ -16,7 +16,8 @@
 namespace seamgrid {
 namespace {
 
-/// Each tick adds half of itself to a round's lag, twice. journal/sweep-threads.md has the cost of others.
+/// Each tick adds half of itself to a round's lag, twice. journal/decisions/sweep-threads.md has the cost of
+/// others.
 constexpr Duration kTick = std::chrono::microseconds(500);
 constexpr Duration kLate = std::chrono::milliseconds(3);
 /// A thread that is awake anyway calls for help sooner.

@@ -1,7 +1,7 @@
 #pragma once
 
 // Weak spots of the decoder, where weak_spots.h has those of the noise: a few ordinary faults may defeat it
-// with less than half a chain. See journal/few-faults.md.
+// with less than half a chain. See journal/decisions/few-faults.md.
 
 #include "sweep/splitting/shot_graph.h"
 

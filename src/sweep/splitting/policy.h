@@ -6,7 +6,7 @@
 namespace seamgrid::splitting {
 
 /// None of these but `kLeftOut` and `kMostRounding` can bias a run's estimate. They set its cost, its spread,
-/// and how well intervals cover. journal/splitting.md has what was tried.
+/// and how well intervals cover. journal/decisions/splitting.md has what was tried.
 struct Policy {
   // Faults of one size are common from the rate up to which they make this share of all, or this many a shot.
   static constexpr double kCommonShare = 0.01;
@@ -51,7 +51,7 @@ struct Policy {
 
   // A way of failing with one fault fewer than the usual is scarcer when hot, by a factor of the heat. So a
   // run has enough shots that one of that way would at most double its estimate, or else enough tries to draw
-  // every such set of faults. Both allow for three in four being lost. See journal/few-faults.md.
+  // every such set of faults. Both allow for three in four being lost. See journal/decisions/few-faults.md.
   static constexpr double kShotsPerHeat = 4;
   static constexpr double kDrawsOfEachSet = 1;
   /// Decoding every pair of faults is surer, if they are no more than those tries, or than this.

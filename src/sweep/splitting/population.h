@@ -9,7 +9,7 @@ namespace seamgrid::splitting {
 ///
 /// Invariant: for any set of failing shots, `chance` times the share of the population that lies in it is on
 /// average the set's true chance at this heat. So `chance` has no bias, however few the shots are and however
-/// little they are stirred, provided that no argument depends on them. See journal/splitting.md.
+/// little they are stirred, provided that no argument depends on them. See journal/decisions/splitting.md.
 class Population {
  public:
   /// Draws `tries` shots, and keeps `size` copies of those that fail. The first three must outlive it.

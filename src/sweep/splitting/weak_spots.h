@@ -2,7 +2,7 @@
 
 // Heat favours the ways of failing that take many faults. One that takes fewer may be all that matters when
 // cold, and yet too scarce to be met when hot. This finds the places of such ways, to be heated by
-// themselves. See journal/splitting-parts.md.
+// themselves. See journal/decisions/splitting-parts.md.
 
 #include "sweep/splitting/shot_graph.h"
 

@@ -1,3 +1,0 @@
-# An earlier release's backup, put over a fresh start by `cp -r`, lost its rounds
-
-A model that wrote none of the code found this in the first fix for [mixed journals that were served](bug-a_journal_that_the_fourth_release_served_starts.md). That entry has the cause, the fix and the test.

@@ -1,0 +1,3 @@
+# A lagging replica brought back a fenced client
+
+A model that wrote none of the code found this in the first fix for [a dropped history's promise](../recovery/bug-a_dropped_history_fences_no_live_client.md). That entry has the cause, the fix and the tests.
