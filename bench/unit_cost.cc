@@ -1,12 +1,12 @@
-// A unit's whole job, from packed defects to packed and checked corrections, on the jobs of many streams in
-// the order in which a unit would get them. unit_cost.py writes its input and drives it. It also builds
-// against release 1, which has no clock for its steps.
+// A unit's whole parcel, from packed defects to packed and checked corrections, on the parcels of many
+// streams in the order in which a unit would get them. unit_cost.py writes its input and drives it. It also
+// builds against release 1, which has no clock for its steps.
 //
 // Usage: unit_cost FOLDER THREADS. Then each line of input is REQUEST RULE SLICE SLICES, for that share of
-// the jobs, and is answered by a line with their defects and:
+// the parcels, and is answered by a line with their defects and:
 //   time   the nanoseconds of CPU
 //   steps  each step's cycles
-//   warm   the same, if each job has just been run
+//   warm   the same, if each parcel has just been run
 //   memory the bytes of scratch
 
 #include <fmt/format.h>
@@ -25,7 +25,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "pool/shm/model_store.h"
-#include "pool/stream/job_cutter.h"
+#include "pool/stream/parcel_cutter.h"
 #include "pool/unit/corrector.h"
 #include "rounds/codec.h"
 #include "rounds/sample.testing.h"
@@ -98,16 +98,16 @@ struct Work {
   double time;  ///< From 0 to 1.
   size_t stream;
   const KernelModel* model;
-  Job job;
+  Parcel parcel;
 };
 
-void cut_into_jobs(const Stream& stream, RoundsView defects, size_t number, const KernelModel& model,
-                   std::vector<Work>& work) {
-  constexpr double kJobDefects = 30'000;  // About a millisecond's worth.
-  const Round job_rounds =
-      1 + kJobDefects * stream.rounds / (defects.slice(0, stream.rounds).all_items().size() + 1);
+void cut_into_parcels(const Stream& stream, RoundsView defects, size_t number, const KernelModel& model,
+                      std::vector<Work>& work) {
+  constexpr double kParcelDefects = 30'000;  // About a millisecond's worth.
+  const Round parcel_rounds =
+      1 + kParcelDefects * stream.rounds / (defects.slice(0, stream.rounds).all_items().size() + 1);
   const size_t first = work.size();
-  JobCutter cutter(model.model().windowing(), {});
+  ParcelCutter cutter(model.model().windowing(), {});
   for (Extent extent{.shot_length = stream.shot_length}; extent.first.round < stream.rounds;
        extent.first = extent.end()) {
     extent.rounds = std::min(stream.batch_rounds, stream.rounds - extent.first.round);
@@ -115,8 +115,8 @@ void cut_into_jobs(const Stream& stream, RoundsView defects, size_t number, cons
     Bytes code;
     encode_rounds(defects.slice(extent.first.round, extent.rounds), code);
     cutter.feed({extent, Blob(std::move(code))});
-    while (std::optional<Job> job = cutter.next(job_rounds))
-      work.push_back({0, number, &model, std::move(*job)});
+    while (std::optional<Parcel> parcel = cutter.next(parcel_rounds))
+      work.push_back({0, number, &model, std::move(*parcel)});
   }
   const double phase = checksum(bytes_of(stream.name)) % 1000 / 1000.0;
   for (size_t i = first; i < work.size(); i++) work[i].time = (i - first + phase) / (work.size() - first);
@@ -137,7 +137,7 @@ class Benchmark {
       const auto& [name, its_streams] = *std::next(by_model.begin(), i);
       models_[i] = store_.map(store_.add(model_of(folder, name)));
       for (const size_t s : its_streams)
-        cut_into_jobs(streams[s], defects_of(folder, streams[s]), s, *models_[i], work[i]);
+        cut_into_parcels(streams[s], defects_of(folder, streams[s]), s, *models_[i], work[i]);
     });
     for (std::vector<Work>& some : work) std::ranges::move(some, std::back_inserter(work_));
     std::ranges::stable_sort(work_, {}, &Work::time);
@@ -156,7 +156,7 @@ class Benchmark {
     return fmt::format("{} {}", defects.load(), nanoseconds.load());
   }
 
-  /// The bytes that a new unit holds after these jobs.
+  /// The bytes that a new unit holds after these parcels.
   std::string memory(Rule rule, size_t slice, size_t slices) {
     const std::span<const Work> work = work_for(rule, slice, slices);
     std::string line;
@@ -217,7 +217,7 @@ class Benchmark {
   static size_t run(Corrector& corrector, Rule rule, std::span<const Work> work) {
     size_t defects = 0;
     for (const Work& one : work) {
-      for (const CorrectionBatch& batch : corrector.run(*one.model, rule, one.job).batches) {
+      for (const CorrectionBatch& batch : corrector.run(*one.model, rule, one.parcel).batches) {
         SG_CHECK(!batch.failed);
         defects += batch.defects;
       }
@@ -225,14 +225,14 @@ class Benchmark {
     return defects;
   }
 
-  /// A share of the jobs, each with the edges that its stream's last one carries in.
+  /// A share of the parcels, each with the edges that its stream's last one carries in.
   std::span<const Work> work_for(Rule rule, size_t slice, size_t slices) {
     const auto [found, is_new] = by_rule_.try_emplace(rule, work_);
     std::map<size_t, std::vector<EdgeIndex>> carried;
     for (size_t i = 0; is_new && i < work_.size(); i++) {
       Work& one = found->second[i];
-      one.job.carried_in = carried[one.stream];
-      carried[one.stream] = correctors_[0].run(*one.model, rule, one.job).carried_out;
+      one.parcel.carried_in = carried[one.stream];
+      carried[one.stream] = correctors_[0].run(*one.model, rule, one.parcel).carried_out;
     }
     const size_t begin = work_.size() * slice / slices;
     return std::span(found->second).subspan(begin, work_.size() * (slice + 1) / slices - begin);

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "bench/timed_stream.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "pool/planner.h"
 #include "rounds/codec.h"
 
@@ -32,16 +32,17 @@ uint32_t units_for(uint32_t distance, const DistanceOptions& options) {
 }
 
 /// The batches that complete `count` windows of an endless shot, from window `first`.
-std::vector<RoundBatch> draw_windows(const Device& device, const NoiseKey& key, size_t first, size_t count) {
+std::vector<RoundBatch> draw_windows(const SimulatedDevice& device, const NoiseKey& key, size_t first,
+                                     size_t count) {
   const auto [core, buffer] = device.model.windowing();
   std::vector<RoundBatch> batches(count);
   parallel_for(count, usable_cores(), [&, core = core, buffer = buffer](size_t i) {
     const Round begin = first + i == 0 ? 0 : (first + i) * core + buffer;
     const Round end = (first + i + 1) * core + buffer;
     const Extent extent{.first = {begin, 0, begin}, .rounds = uint32_t(end - begin)};
-    thread_local Generator generator;
+    thread_local NoiseSampler sampler;
     Sample sample;
-    generator.generate(device, key, extent, sample);
+    sampler.generate(device, key, extent, sample);
     Bytes code;
     encode_rounds(sample.defects, code);
     batches[i] = {extent, Blob(std::move(code))};
@@ -123,7 +124,8 @@ class Way {
 
 }  // namespace
 
-DistancePoint measure_distance(uint32_t distance, const Device& device, const DistanceOptions& options) {
+DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
+                               const DistanceOptions& options) {
   const uint32_t units = units_for(distance, options);
   const Planner planner(device.model);
   DistancePoint point{distance, units,

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "grid/window_part.h"
-#include "noise/device.h"
+#include "noise/simulated_device.h"
 
 namespace seamgrid {
 
@@ -53,6 +53,7 @@ struct DistancePoint {
 
 /// Times an endless stream of the device's noise on unit processes. Throws `Error` unless every way of
 /// decoding it gives the same edges.
-DistancePoint measure_distance(uint32_t distance, const Device& device, const DistanceOptions& options);
+DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
+                               const DistanceOptions& options);
 
 }  // namespace seamgrid

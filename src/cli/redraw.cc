@@ -20,13 +20,13 @@ void write_shots(const ShotSource& source, ShotRange range) {
   const size_t detector_bytes = (model.first_detector(length, length) + 7) / 8;
   const size_t observable_bytes = (model.observable_count() + 7) / 8;
   const uint64_t together = 1 + 1000 / length;
-  Generator generator;
+  NoiseSampler sampler;
   Sample sample;
   for (uint64_t done = 0; done < range.shots; done += together) {
     const uint64_t shots = std::min(together, range.shots - done);
-    generator.generate(*source.device, source.key,
-                       {source.start_of(range.first + done), static_cast<uint32_t>(shots * length), length},
-                       sample);
+    sampler.generate(*source.device, source.key,
+                     {source.start_of(range.first + done), static_cast<uint32_t>(shots * length), length},
+                     sample);
     Bytes rows(shots * (detector_bytes + observable_bytes));
     for (Round round = 0; round < shots * length; ++round) {
       const std::span row = std::span(rows).subspan(round / length * (detector_bytes + observable_bytes));

@@ -8,7 +8,7 @@
 namespace seamgrid {
 
 /// Fetches tables into the cache a few lines at a time, during the work before they are needed. A unit's next
-/// job nearly always has another model, whose tables then come from memory.
+/// parcel nearly always has another model, whose tables then come from memory.
 class Prefetcher {
  public:
   /// Forgets what is left. From now on it takes tables that have at most `most_bytes`: the lines of a larger

@@ -6,7 +6,7 @@
 
 namespace seamgrid {
 
-/// The steps of a unit's job, in order.
+/// The steps of a unit's parcel, in order.
 enum class Step : uint8_t {
   kOther,
   kUnpack,

@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "device/line.h"
-#include "pool/stream/job_cutter.h"
+#include "pool/stream/parcel_cutter.h"
 #include "pool/unit/corrector.h"
 
 namespace seamgrid::device {
@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMostUnreadBytes = size_t{1} << 30;
 /// Enough to fill the kernel's vectors, and few enough that a read takes about a millisecond.
-constexpr Round kJobRounds = 1024;
+constexpr Round kParcelRounds = 1024;
 
 /// With about what the device keeps for each shot.
 size_t cost_of(const RoundBatch& batch) {
@@ -62,10 +62,10 @@ class LocalLine final : public Line {
     if (is_dry_ && unread_bytes_ == 0 && !is_closed_) return std::nullopt;
     is_dry_ = false;
     while (corrected_.empty()) {
-      std::optional<pool::Job> job = cutter_.next(kJobRounds);
-      if (job) {
-        if (!job->carried_in) job->carried_in = std::move(carried_);
-        pool::Outcome outcome = corrector_.run(*fed_model_, rule_, *job);
+      std::optional<pool::Parcel> parcel = cutter_.next(kParcelRounds);
+      if (parcel) {
+        if (!parcel->carried_in) parcel->carried_in = std::move(carried_);
+        pool::Outcome outcome = corrector_.run(*fed_model_, rule_, *parcel);
         carried_ = std::move(outcome.carried_out);
         std::ranges::move(outcome.batches, std::back_inserter(corrected_));
       } else if (!feed_cutter()) {
@@ -104,7 +104,7 @@ class LocalLine final : public Line {
   std::atomic<bool> is_closed_ = false;
 
   // The reader's.
-  pool::JobCutter cutter_;
+  pool::ParcelCutter cutter_;
   std::shared_ptr<const KernelModel> fed_model_;
   pool::Corrector corrector_;
   std::vector<EdgeIndex> carried_;

@@ -162,12 +162,12 @@ TEST_F(ProgramTest, SlotsThatDontFitFailOnlyTheirWindows) {
     }
     Bytes bytes;
     encode_rounds(rounds, bytes);
-    const pool::Job job{{.rounds = length, .shot_length = length},
-                        {{0, length, 0, Blob(bytes)}},
-                        length,
-                        std::vector<EdgeIndex>()};
+    const pool::Parcel parcel{{.rounds = length, .shot_length = length},
+                              {{0, length, 0, Blob(bytes)}},
+                              length,
+                              std::vector<EdgeIndex>()};
     Round failed = 0;
-    for (const CorrectionBatch& batch : corrector.run(model, kDefaultRule, job).batches)
+    for (const CorrectionBatch& batch : corrector.run(model, kDefaultRule, parcel).batches)
       failed += batch.failed ? batch.extent.rounds : 0;
     EXPECT_LE(failed, 20);
     failures += failed != 0 ? 1 : 0;

@@ -37,7 +37,7 @@ class Simulator final : public Outbox {
       now_ = next.key();
       handle(next.mapped());
     }
-    if (units_[0].part->refutes_baton()) return {.batons_refuted = 1};
+    if (units_[0].part->refutes_transcript()) return {.transcripts_refuted = 1};
     const auto has_rounds = [](const Unit& unit) { return unit.part->result_rounds().size() != 0; };
     const bool failed = std::ranges::find_if(units_, has_rounds)->part->failed();
     if (!failed) result_.edges.emplace();
@@ -56,10 +56,10 @@ class Simulator final : public Outbox {
   /// What the legs so far leave.
   struct Handed {
     RoundLists rounds;
-    Blob baton;
+    Blob transcript;
   };
   void follow(const Handed& before) { rounds_ = before.rounds; }
-  Handed handed() const { return {rounds_, baton_}; }
+  Handed handed() const { return {rounds_, transcript_}; }
 
  private:
   struct Unit {
@@ -91,7 +91,7 @@ class Simulator final : public Outbox {
   void take_edges(WindowPart& part) {
     const auto [begin, end] = part.result_rounds();
     ASSERT_EQ(begin, rounds_.rounds());
-    baton_ = Blob(part.take_baton());
+    transcript_ = Blob(part.take_transcript());
     const uint32_t first = begin - (begin == 0 ? 0 : 1);
     RoundLists edges;
     part.append(window_.slab.begin + first, window_.slab.begin + end, edges);
@@ -137,7 +137,7 @@ class Simulator final : public Outbox {
   BoxIndex moving_ = 0;
   SimulatedWindow result_;
   RoundLists rounds_;
-  Blob baton_;
+  Blob transcript_;
 };
 
 }  // namespace
@@ -153,9 +153,9 @@ SimulatedWindow simulate_legs(const GridWindow& window, RoundsView defects, std:
   std::vector<Simulator::Handed> legs(1);
   while (legs.back().rounds.rounds() != rounds) {
     GridWindow leg = window;
-    leg.leg = {static_cast<uint32_t>(legs.back().rounds.rounds()), 0, legs.back().baton};
+    leg.leg = {static_cast<uint32_t>(legs.back().rounds.rounds()), 0, legs.back().transcript};
     const uint32_t end = leg.leg.begin + least + random() % (rounds / 4 + 1);
-    const uint32_t scout_end = end + least + random() % (rounds / 4 + 1) + all.batons_refuted;
+    const uint32_t scout_end = end + least + random() % (rounds / 4 + 1) + all.transcripts_refuted;
     if (scout_end <= rounds) {
       leg.leg.end = end;
       leg.slab.end = leg.slab.begin + scout_end;
@@ -163,11 +163,11 @@ SimulatedWindow simulate_legs(const GridWindow& window, RoundsView defects, std:
     Simulator simulator(leg, defects, random);
     simulator.follow(legs.back());
     const SimulatedWindow result = simulator.run();
-    if (result.batons_refuted != 0) {
-      all.batons_refuted++;
+    if (result.transcripts_refuted != 0) {
+      all.transcripts_refuted++;
       legs.pop_back();
     } else if (result.edges) {
-      all.batons_held += leg.leg.begin != 0;
+      all.transcripts_held += leg.leg.begin != 0;
       legs.push_back(simulator.handed());
     } else {
       return simulate_window(window, defects, random);

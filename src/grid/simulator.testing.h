@@ -13,8 +13,8 @@ struct SimulatedWindow {
   std::optional<std::vector<SlabEdge>> edges;
   GridCounts counts;
   uint64_t overtaken = 0;  ///< Messages that arrived after a later one between the same two units.
-  uint64_t batons_held = 0;
-  uint64_t batons_refuted = 0;
+  uint64_t transcripts_held = 0;
+  uint64_t transcripts_refuted = 0;
 };
 
 /// Runs all parts of a window on the calling thread. `random` decides which unit moves next, which units

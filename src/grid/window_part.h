@@ -20,14 +20,14 @@ enum class Effort : uint8_t {
 
 /// A chain may decode a window in *legs*, as its rounds come. The slab is then the rounds so far. Those past
 /// the leg's end go to a *scout*: a slice that stands in for all later ones, and whose edges are dropped. The
-/// next leg finds whether it did so faithfully (chain/baton.h). If every leg does, all have the window's
+/// next leg finds whether it did so faithfully (chain/transcript.h). If every leg does, all have the window's
 /// edges.
 struct Leg {
   // Rounds of the slab. Each is `least_leg_rounds` or more from the other and from the slab's ends, or 0.
   uint32_t begin = 0;
   uint32_t end = 0;  ///< 0 for the last leg.
-  Blob baton;        ///< From the leg that ended at `begin`.
-  SG_FIELDS(begin, end, baton)
+  Blob transcript;   ///< From the leg that ended at `begin`.
+  SG_FIELDS(begin, end, transcript)
 
   bool has_scout() const { return end != 0; }
   bool is_whole() const { return begin == 0 && end == 0; }
@@ -89,9 +89,9 @@ class WindowPart : public WindowEdges {
   /// parts with rounds agree.
   virtual bool failed() const = 0;
   /// Whether it failed because the leg before was misled by its scout. The other parts then never finish.
-  virtual bool refutes_baton() const { return false; }
+  virtual bool refutes_transcript() const { return false; }
   /// One part of a leg with a scout has it.
-  virtual Bytes take_baton() { return {}; }
+  virtual Bytes take_transcript() { return {}; }
   /// `append` gives the edges of `reference_slab` in these rounds, and in the one before. In the order of the
   /// boxes, they part the window, or the leg.
   virtual RoundRange result_rounds() const = 0;

@@ -81,8 +81,8 @@ struct Coverage {
   uint64_t overtaken = 0;
   uint64_t guidance_mattered = 0;
   uint64_t regrown = 0;
-  uint64_t batons_held = 0;
-  uint64_t batons_refuted = 0;
+  uint64_t transcripts_held = 0;
+  uint64_t transcripts_refuted = 0;
 };
 
 class GridTest : public testing::Test {
@@ -134,8 +134,8 @@ class GridTest : public testing::Test {
     const SimulatedWindow got = simulate_legs(window, defects, delays_);
     EXPECT_TRUE(got.edges == expected)
         << "window " << seen_.windows << " in legs, " << rule_name(window.rule);
-    seen_.batons_held += got.batons_held;
-    seen_.batons_refuted += got.batons_refuted;
+    seen_.transcripts_held += got.transcripts_held;
+    seen_.transcripts_refuted += got.transcripts_refuted;
   }
 
   /// A grid leaves such a window to one unit's last resort.
@@ -268,7 +268,7 @@ TEST_F(GridTest, RandomGraphsWithHubsHeraldsAndDistantBackersGiveTheReferencesEd
   }
   EXPECT_EQ(seen, (std::array{true, true, true, true}));
   EXPECT_LT(seen_.failures, seen_.windows / 2);
-  EXPECT_GT(seen_.batons_held, 0);
+  EXPECT_GT(seen_.transcripts_held, 0);
 }
 
 TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
@@ -305,8 +305,8 @@ TEST_F(GridTest, ManyDenseCutsGiveTheKernelsEdges) {
          &*model_},
         defects, expected);
   }
-  EXPECT_GT(seen_.batons_held, 0);
-  EXPECT_GT(seen_.batons_refuted, 0);
+  EXPECT_GT(seen_.transcripts_held, 0);
+  EXPECT_GT(seen_.transcripts_refuted, 0);
 }
 
 TEST_F(GridTest, ThickSlicesGiveTheReferencesEdges) {

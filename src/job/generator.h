@@ -1,10 +1,10 @@
 #pragma once
 
+#include "job/files/run_loader.h"
 #include "job/lead/election.h"
 #include "job/lead/follower.h"
-#include "job/run_loader.h"
-#include "job/run_starts.h"
-#include "job/stream_taker.h"
+#include "job/placement/stream_taker.h"
+#include "job/streams/run_starts.h"
 
 namespace seamgrid {
 

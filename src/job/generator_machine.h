@@ -2,7 +2,7 @@
 
 #include "job/lead/lead_machine.h"
 #include "job/range_lease.h"
-#include "job/share.h"
+#include "job/streams/share.h"
 #include "runtime/files.h"
 #include "runtime/network.h"
 

@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "control/status_json.h"
-#include "job/job_failures.h"
-#include "job/job_files.h"
+#include "job/files/job_failures.h"
+#include "job/files/job_files.h"
 #include "job/policy.h"
 #include "sweep/results/display.h"
 #include "sweep/results/out_directory.h"

@@ -1,8 +1,8 @@
 #include "job/job_plan.h"
 
 #include "catalog/record.h"
-#include "job/stagger.h"
-#include "noise/generator.h"
+#include "job/streams/stagger.h"
+#include "noise/sampler.h"
 #include "rounds/window_size.h"
 #include "sweep/results/report.h"
 #include "sweep/unlogged.h"

@@ -87,7 +87,7 @@ Files valid_files() {
   const std::string others = "error(0.4) D0 D1\nerror(0.01) D0 D1 ^ D2 D3 ^ D4 D5 L0\n";
   NoisyModel noisy = compile_noisy_model(others + surface_code_dem({.distance = 2}), "fuzz");
   noisy.model = noisy.model.with_windowing({.core = 6, .buffer = 2});
-  const Device device(noisy);
+  const SimulatedDevice device(noisy);
   const Round length = device.model.source_length();
   Files files{{.seconds = 10, .record = R"({"name": "fuzz", "scale": 1})"}, device.stored_form()};
   const std::string metadata = R"({"rounds": 12, "observables": 1, "noise_id": "id"})";
@@ -116,7 +116,7 @@ void feed_a_little(const StreamPlan& plan, const PlannedRun& run) {
     const std::optional<Extent> extent = schedule.claim(start + elapsed, 0);
     if (!extent) continue;
     Sample sample;
-    Generator().generate(*plan.device, plan.key, *extent, sample);
+    NoiseSampler().generate(*plan.device, plan.key, *extent, sample);
     Bytes code;
     encode_rounds(sample.defects, code);
     Digest(*plan.device, *extent, sample);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/record.h"
-#include "job/run_devices.h"
+#include "job/files/run_devices.h"
 #include "sweep/run/fake_cluster.testing.h"
 
 namespace seamgrid {
@@ -11,7 +11,7 @@ namespace {
 
 /// Reads an unlogged point's files as a generator does, after `spoil` has changed the plan.
 void load(const std::function<void(JobPlan&, JobPlan::Entry&)>& spoil) {
-  const std::shared_ptr<const Device> device = small_plan(10, std::nullopt).device;
+  const std::shared_ptr<const SimulatedDevice> device = small_plan(10, std::nullopt).device;
   const Bytes stored = device->stored_form();
   JobPlan plan{.record = R"({"name": "test", "scale": 1})", .devices = {{stored.size()}}};
   plan.entries.push_back({{}, 0, 10, true, work_of_shot(device->model, 10), "id", R"({"rounds": 10})", "uf"});

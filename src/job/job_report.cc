@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "job/job_files.h"
+#include "job/files/job_files.h"
 #include "job/lead/policy.h"
 #include "job/range_lease.h"
 #include "sweep/results/report.h"

@@ -2,7 +2,7 @@
 
 #include "control/control_client.h"
 #include "job/job_plan.h"
-#include "job/stream_figures.h"
+#include "job/streams/stream_figures.h"
 
 namespace seamgrid {
 

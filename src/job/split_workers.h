@@ -3,8 +3,8 @@
 #include <condition_variable>
 #include <deque>
 
+#include "job/files/run_devices.h"
 #include "job/range_lease.h"
-#include "job/run_devices.h"
 #include "sweep/run/core_budget.h"
 
 namespace seamgrid {

@@ -8,9 +8,9 @@
 #include "catalog/record.h"
 #include "control/disk_room.h"
 #include "job/curves.h"
-#include "job/device_upload.h"
+#include "job/files/device_upload.h"
+#include "job/files/job_files.h"
 #include "job/job_client.h"
-#include "job/job_files.h"
 #include "job/job_plan.h"
 #include "job/policy.h"
 #include "pool/planner.h"
@@ -77,10 +77,10 @@ uint32_t microcores_for(PreparedEntry prepared) {
 }
 
 /// Adds the entries to the plan, and returns their distinct devices.
-std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::string& owner, JobPlan& plan,
-                                       JobRun& run) {
-  std::vector<const Device*> devices;
-  std::map<const Device*, uint32_t> index_of;
+std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, const std::string& owner,
+                                                JobPlan& plan, JobRun& run) {
+  std::vector<const SimulatedDevice*> devices;
+  std::map<const SimulatedDevice*, uint32_t> index_of;
   for (const bool unlogged : {false, true}) {
     for (const PreparedEntry& prepared : unlogged ? paths.unlogged : paths.logged) {
       const auto& [entry, device, shot_length, point] = prepared;
@@ -127,8 +127,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record =
       run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
-  for (const Device* device : devices)
+  const std::vector<const SimulatedDevice*> devices = add_entries(paths, owner, plan, run);
+  for (const SimulatedDevice* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
   plan.failures = failures;

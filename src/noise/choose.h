@@ -17,7 +17,7 @@ struct PlannedRound {
   const NoiseTable* table;
   RoundRandom random;
   uint32_t events;
-  /// Its first detector's bit in the generator's bitmap. Below kPlaceTopBit, so that any place can be added.
+  /// Its first detector's bit in the sampler's bitmap. Below kPlaceTopBit, so that any place can be added.
   uint16_t offset;
   uint16_t index;  ///< Among the rounds that are drawn together.
 };

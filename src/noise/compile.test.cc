@@ -9,7 +9,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 
 namespace seamgrid {
 namespace {
@@ -117,21 +117,21 @@ class RandomNoise {
 };
 
 /// By detector, and for kObservable: whether each shot flips it. The batches have random sizes.
-std::map<uint32_t, std::vector<bool>> draw_shots(const Device& device, uint32_t shots) {
+std::map<uint32_t, std::vector<bool>> draw_shots(const SimulatedDevice& device, uint32_t shots) {
   const Round length = device.model.source_length();
-  EXPECT_NO_THROW(Device::checked(device.stored_form(), {length}));
+  EXPECT_NO_THROW(SimulatedDevice::checked(device.stored_form(), {length}));
   const Extent all{{}, static_cast<uint32_t>(shots * length), length};
   std::map<uint32_t, std::vector<bool>> flips;
   const auto flip = [&](uint32_t x, uint64_t shot) {
     flips.try_emplace(x, shots).first->second[shot].flip();
   };
   std::mt19937 random(1);
-  Generator generator;
+  NoiseSampler sampler;
   Sample sample;
   const NoiseKey key("key");
   for (uint32_t offset = 0; offset < all.rounds; offset += sample.defects.rounds()) {
     const uint32_t rounds = std::min<uint32_t>(1 + random() % 100, all.rounds - offset);
-    generator.generate(device, key, {all.at(offset), rounds, length}, sample);
+    sampler.generate(device, key, {all.at(offset), rounds, length}, sample);
     for (uint32_t round = 0; round < rounds; ++round) {
       const Position at = all.at(offset + round);
       for (const DetectorIndex defect : sample.defects[round])
@@ -148,7 +148,7 @@ TEST(CompileNoise, RandomLoopsOfGroupsAreDrawnWithTheirExactParities) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     const RandomNoise noise(seed);
     const Model model = compile_model(noise.dem, "test");
-    const Device device(model, compile_noise(noise.text, model));
+    const SimulatedDevice device(model, compile_noise(noise.text, model));
     folded += device.folding.slots() < model.source_length();
     auto flips = draw_shots(device, kShots);
     std::mt19937 random(seed);
@@ -174,13 +174,13 @@ TEST(CompileNoise, EveryInstructionSetDrawsTheSameCases) {
     const Model model = compile_model(noise.dem, "test");
     std::string text;  // So that a round has many events, and groups often have several.
     for (int copy = 0; copy < 40; ++copy) text += "error(0.2) D0\nerror[else](0.25) D0 L0\n";
-    const Device device(model, compile_noise(text + noise.text, model));
+    const SimulatedDevice device(model, compile_noise(text + noise.text, model));
     const Extent extent{{}, 3000, model.source_length()};
     Sample expected;
-    Generator(InstructionSet::kPortable).generate(device, NoiseKey("key"), extent, expected);
+    NoiseSampler(InstructionSet::kPortable).generate(device, NoiseKey("key"), extent, expected);
     for (const InstructionSet set : supported_instruction_sets()) {
       Sample sample;
-      Generator(set).generate(device, NoiseKey("key"), extent, sample);
+      NoiseSampler(set).generate(device, NoiseKey("key"), extent, sample);
       ASSERT_TRUE(sample.defects == expected.defects && sample.observables == expected.observables) << seed;
     }
   }
@@ -212,7 +212,7 @@ TEST(CompileNoise, RefusesQuicklyWhatItWouldHaveToUnroll) {
 TEST(NoiseId, CoversErrorsWithoutDetectorsAndWhichCasesAreExclusive) {
   const std::string dem = "error(0.1) D0 L0\nerror(0.1) D0 D1\n";
   const auto id_of_model = [](const std::string& text) {
-    return Device(compile_noisy_model(text, "test")).noise_id;
+    return SimulatedDevice(compile_noisy_model(text, "test")).noise_id;
   };
   EXPECT_EQ(id_of_model(dem), id_of_model("error(0.1) D1 D0\nerror(0.1) L0 D0"));
   EXPECT_NE(id_of_model(dem + "error(0.01) L0"), id_of_model(dem + "error(0.02) L0"));

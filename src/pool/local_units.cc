@@ -202,25 +202,26 @@ void LocalUnits::wake_units(Time now) {
 }
 
 void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
-  // Each box needs a unit at once. Whole jobs can share one, or wait a moment for one that is awake.
+  // Each box needs a unit at once. Whole parcels can share one, or wait a moment for one that is awake.
   const uint32_t units = backplane_.units();
   uint32_t for_boxes = 0;
-  Duration of_jobs{};
-  const auto for_jobs = [&] {
-    return static_cast<uint32_t>((of_jobs + policy::kShortWait - Duration(1)) / policy::kShortWait);
+  Duration of_parcels{};
+  const auto for_parcels = [&] {
+    return static_cast<uint32_t>((of_parcels + policy::kShortWait - Duration(1)) / policy::kShortWait);
   };
   for (const Priority priority : kPriorities) {
     if (class_for(priority) != worker_class) continue;
     for (const Gang* gang : queue_of(priority).gangs) {
-      if (for_boxes + for_jobs() >= units) break;
+      if (for_boxes + for_parcels() >= units) break;
       for (const Entry& entry : gang->entries) {
         if (!entry.is_open) continue;
-        gang->entries.size() > 1 ? void(for_boxes++)
-                                 : void(of_jobs += std::clamp(entry.cost, Duration(1), policy::kShortWait));
+        gang->entries.size() > 1
+            ? void(for_boxes++)
+            : void(of_parcels += std::clamp(entry.cost, Duration(1), policy::kShortWait));
       }
     }
   }
-  uint32_t wanted = for_boxes + for_jobs();
+  uint32_t wanted = for_boxes + for_parcels();
   Sleepers& sleepers = backplane_.sleepers(worker_class);
   for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
     const WorkerState& worker = workers_[backplane_.worker(unit, worker_class)];

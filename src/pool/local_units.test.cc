@@ -82,12 +82,13 @@ class LongStringTest : public testing::Test {
     }
     Bytes code;
     encode_rounds(defects, code);
-    const Job job{{.rounds = rounds, .shot_length = rounds},
-                  {{0, rounds, 0, Blob(code)}},
-                  rounds,
-                  std::vector<EdgeIndex>()};
-    units_.start({Order{attempt, model.place(), Rule::kPlain, job, static_cast<uint64_t>(expected.count())}},
-                 priority, Clock::now());
+    const Parcel parcel{{.rounds = rounds, .shot_length = rounds},
+                        {{0, rounds, 0, Blob(code)}},
+                        rounds,
+                        std::vector<EdgeIndex>()};
+    units_.start(
+        {Order{attempt, model.place(), Rule::kPlain, parcel, static_cast<uint64_t>(expected.count())}},
+        priority, Clock::now());
     units_.wake_units(Clock::now());
   }
 

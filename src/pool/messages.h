@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "grid/window_part.h"
-#include "pool/job.h"
+#include "pool/parcel.h"
 
 namespace seamgrid::pool {
 
@@ -25,9 +25,9 @@ struct ModelPlace {
   SG_FIELDS(key, model_bytes, kernel_bytes, offset)
 };
 
-/// One box's part in a job of one segment, or in a leg of one.
-struct BoxJob {
-  Job job;
+/// One box's part in a parcel of one segment, or in a leg of one.
+struct BoxParcel {
+  Parcel parcel;
   GridShape shape;
   Cuts cuts = Cuts::kBalanced;
   GridProtocol protocol = GridProtocol::kSettleAlone;
@@ -35,7 +35,7 @@ struct BoxJob {
   BoxIndex box = 0;
   Bytes speeds;  ///< As in `Split`.
   Leg leg;
-  SG_FIELDS(job, shape, cuts, protocol, effort, box, speeds, leg)
+  SG_FIELDS(parcel, shape, cuts, protocol, effort, box, speeds, leg)
 
   /// An order for a pool's own units may stand for so many boxes from `box` on, each of which answers.
   uint32_t boxes = 1;
@@ -46,14 +46,16 @@ struct Order {
   AttemptId attempt = 0;
   ModelPlace model;
   Rule rule = Rule::kPlain;
-  std::variant<Job, Junction, BoxJob> work;
+  std::variant<Parcel, Junction, BoxParcel> work;
   uint64_t expected_ns = 0;
   uint64_t owner = 0;          ///< Whom a lender charges.
   bool is_background = false;  ///< A lender takes such boxes' units back for streams with a clock.
   SG_FIELDS(attempt, model, rule, work, expected_ns, owner, is_background)
 
-  BoxIndex box() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).box : 0; }
-  uint32_t boxes() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).boxes : 1; }
+  BoxIndex box() const { return std::holds_alternative<BoxParcel>(work) ? std::get<BoxParcel>(work).box : 0; }
+  uint32_t boxes() const {
+    return std::holds_alternative<BoxParcel>(work) ? std::get<BoxParcel>(work).boxes : 1;
+  }
 };
 
 /// Why an order has no outcome.
@@ -64,7 +66,7 @@ enum class Mishap : uint8_t {
   kDeclined,  ///< Another machine wouldn't or couldn't run it.
   kKilled,    ///< Its unit ended, by no fault of its own.
   kCrashed,   ///< Its unit broke an invariant or faulted.
-  kRefuted,   ///< It is a leg, and has refuted its baton.
+  kRefuted,   ///< It is a leg, and has refuted its transcript.
 };
 
 struct Answer {

@@ -53,7 +53,7 @@ struct CpuShare {
 struct PoolStats {
   uint32_t responsive_units = 0;  ///< Started, and not found to have stopped.
   uint32_t borrowed_units = 0;    ///< Offered by other pools.
-  uint64_t borrowed_orders = 0;   ///< Jobs and boxes sent to those.
+  uint64_t borrowed_orders = 0;   ///< Parcels and boxes sent to those.
   uint64_t restarts = 0;          ///< Of units that died.
   uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
   std::string trouble;            ///< Why the units can't do their work. Empty if they can.
@@ -88,7 +88,7 @@ struct DecodeOptions {
   std::function<void(const std::string& reason)> on_crash;
   /// `wants_more` may have become true without a delivery. Only a `PoolThread` calls it, and needs it.
   std::function<void()> on_room;
-  /// Optional: told what each job cost, before it is delivered. The counts are 0 on one unit.
+  /// Optional: told what each parcel cost, before it is delivered. The counts are 0 on one unit.
   std::function<void(uint32_t units, const GridCounts&)> on_window;
 };
 

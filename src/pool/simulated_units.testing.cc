@@ -22,7 +22,7 @@ Duration SimulatedUnits::backlog(Priority priority) const {
 
 void SimulatedUnits::start(std::vector<Order> orders, Priority priority, Time) {
   while (orders.size() < orders.front().boxes())
-    std::get<BoxJob>(orders.emplace_back(Order(orders.back())).work).box++;
+    std::get<BoxParcel>(orders.emplace_back(Order(orders.back())).work).box++;
   gangs_[orders.front().attempt].size = orders.size();
   orders_by_priority[priority] += orders.size();
   std::ranges::move(orders, std::back_inserter(queues_[static_cast<size_t>(priority)]));
@@ -59,7 +59,7 @@ bool SimulatedUnits::may_run(const Order& order) const {
 void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
   std::vector<Answer> answers;
   std::erase_if(queues_[static_cast<size_t>(Priority::kPrompt)], [&](const Order& order) {
-    if (!std::holds_alternative<BoxJob>(order.work) || !gangs_.at(order.attempt).cancelled) return false;
+    if (!std::holds_alternative<BoxParcel>(order.work) || !gangs_.at(order.attempt).cancelled) return false;
     answers.push_back({.attempt = order.attempt, .box = order.box()});
     return true;
   });
@@ -79,13 +79,13 @@ void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
     Answer answer{
         .attempt = order->attempt, .cpu_ns = static_cast<uint64_t>(spent.count()), .box = order->box()};
     answer.starved_ns = static_cast<uint64_t>(static_cast<double>(answer.cpu_ns) * starvation);
-    const bool is_box = std::holds_alternative<BoxJob>(order->work);
+    const bool is_box = std::holds_alternative<BoxParcel>(order->work);
     if (static_cast<double>(answer.cpu_ns) >=
         static_cast<double>(order->expected_ns) * slowness * (is_box ? box_slowness : 1)) {
-      const Job* const job = std::get_if<Job>(&order->work);
+      const Parcel* const parcel = std::get_if<Parcel>(&order->work);
       answer.outcome.emplace();
       if (answer.box == 0)
-        answer.outcome->batches.push_back({.extent = job ? job->extent : Extent{.rounds = 8}});
+        answer.outcome->batches.push_back({.extent = parcel ? parcel->extent : Extent{.rounds = 8}});
     } else if (!is_box || !gangs_.at(order->attempt).cancelled) {
       continue;
     }

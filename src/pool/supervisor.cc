@@ -12,7 +12,7 @@ namespace {
 
 /// Between tries to start a unit that can't start.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-/// Consumers leave a node whose units crash, so it may get no job with which to clear its name.
+/// Consumers leave a node whose units crash, so it may get no parcel with which to clear its name.
 constexpr Duration kCrashMemory = std::chrono::minutes(1);
 
 bool is_crash(int status) {

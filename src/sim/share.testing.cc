@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "job/takeover_policy.h"
+#include "job/placement/takeover_policy.h"
 #include "protocol/readiness.h"
 
 namespace seamgrid::simulator {

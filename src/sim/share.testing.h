@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/share.h"
+#include "job/streams/share.h"
 #include "sim/job.testing.h"
 
 namespace seamgrid::simulator {

@@ -26,8 +26,8 @@ Tables& tables() {
 pool::Answer answer_to(const pool::Order& order) {
   pool::Answer answer{.attempt = order.attempt, .box = order.box()};
   const KernelModel& model = tables().by_offset.at(order.model.offset);
-  if (const auto* job = std::get_if<pool::Job>(&order.work)) {
-    answer.outcome = tables().corrector.run(model, order.rule, *job);
+  if (const auto* parcel = std::get_if<pool::Parcel>(&order.work)) {
+    answer.outcome = tables().corrector.run(model, order.rule, *parcel);
   } else if (const auto* junction = std::get_if<pool::Junction>(&order.work)) {
     answer.outcome = tables().corrector.run(model, *junction);
   }

@@ -60,7 +60,7 @@ double earliest_end_s(const PreparedEntry& prepared, const Pace& pace) {
 
 Peak peak_of(const std::vector<const PreparedEntry*>& entries, double overlap_s) {
   std::multimap<double, std::pair<const PreparedEntry*, int64_t>> changes;
-  std::map<const Device*, std::string> model_ids;
+  std::map<const SimulatedDevice*, std::string> model_ids;
   const std::map<std::string, Pace> paces = paces_of(entries);
   for (const PreparedEntry* prepared : entries) {
     const StreamEntry& entry = prepared->entry;

@@ -37,9 +37,9 @@ Effect effect_of(uint64_t first, std::span<const uint32_t> targets, std::span<co
   return effect;
 }
 
-/// `Generator` keeps only their sum, so this makes its choices again, one at a time.
+/// `NoiseSampler` keeps only their sum, so this makes its choices again, one at a time.
 std::vector<Effect> faults_of(const ShotSource& source, uint64_t shot) {
-  const Device& device = *source.device;
+  const SimulatedDevice& device = *source.device;
   const std::vector<splitting::Mechanisms> by_table(device.noise.begin(), device.noise.end());
   std::vector<Effect> faults;
   for (Round round = 0; round < source.shot_length; ++round) {
@@ -109,8 +109,8 @@ Json describe_shot(const ShotSource& source, uint64_t shot) {
   const Model& model = source.device->model;
   const Round length = source.shot_length;
   Sample sample;
-  Generator().generate(*source.device, source.key,
-                       {source.start_of(shot), static_cast<uint32_t>(length), length}, sample);
+  NoiseSampler().generate(*source.device, source.key,
+                          {source.start_of(shot), static_cast<uint32_t>(length), length}, sample);
   Effect defects;
   for (Round round = 0; round < length; ++round)
     defects ^= effect_of(model.first_detector(round, length), sample.defects[round], {});

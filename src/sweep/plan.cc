@@ -55,7 +55,7 @@ void check_model(const StreamEntry& entry, const Model& model, Round shot_length
   }
 }
 
-void check_decoder_dem(const StreamEntry& entry, const Device& device) {
+void check_decoder_dem(const StreamEntry& entry, const SimulatedDevice& device) {
   const auto* const file = std::get_if<StimFile>(&entry.source);
   if (file == nullptr || file->decoder_dem.empty()) return;
   const std::vector<uint64_t>& postselected = entry.postselection.detectors;
@@ -69,7 +69,7 @@ void check_decoder_dem(const StreamEntry& entry, const Device& device) {
       file->decoder_dem.string(), file->path.string());
 }
 
-std::optional<std::string> doubt_about_model(const Device& device) {
+std::optional<std::string> doubt_about_model(const SimulatedDevice& device) {
   if (device.facts.unmatched_errors == 0) return std::nullopt;
   return fmt::format(
       "decomposing in Stim changed the chances of {}. The sweep draws the circuit's own, but the decoder has "
@@ -98,11 +98,12 @@ class Doubts {
   std::set<std::string> texts_;
 };
 
-std::shared_ptr<const Device> with_windows(std::shared_ptr<const Device> device, const WindowChoice& choice) {
+std::shared_ptr<const SimulatedDevice> with_windows(std::shared_ptr<const SimulatedDevice> device,
+                                                    const WindowChoice& choice) {
   if (choice == WindowChoice{}) return device;
-  Device changed = *device;
+  SimulatedDevice changed = *device;
   changed.model = with_chosen_windows(device->model, choice);
-  return std::make_shared<const Device>(std::move(changed));
+  return std::make_shared<const SimulatedDevice>(std::move(changed));
 }
 
 }  // namespace
@@ -112,15 +113,15 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   std::vector<ModelSource> sources;
   sources.reserve(workload.entries.size());
   for (const StreamEntry& entry : workload.entries) sources.push_back(entry.source);
-  const std::vector<std::shared_ptr<const Device>> devices = cache.load_all(sources, on_progress);
+  const std::vector<std::shared_ptr<const SimulatedDevice>> devices = cache.load_all(sources, on_progress);
 
   struct Windowed {
-    std::shared_ptr<const Device> device;
+    std::shared_ptr<const SimulatedDevice> device;
     std::string model_id;
     std::string unrevised_id;  ///< For the rules that its revision doesn't change, whose points go on.
     std::vector<DeviceName> names;
   };
-  std::map<std::pair<const Device*, WindowChoice>, Windowed> distinct;
+  std::map<std::pair<const SimulatedDevice*, WindowChoice>, Windowed> distinct;
   std::vector<PreparedEntry> prepared;
   Doubts about_models;
   Doubts about_lengths;

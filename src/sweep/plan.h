@@ -12,7 +12,7 @@ namespace seamgrid {
 /// A workload's entry with its model built.
 struct PreparedEntry {
   StreamEntry entry;
-  std::shared_ptr<const Device> device;
+  std::shared_ptr<const SimulatedDevice> device;
   Round shot_length = kEndless;  ///< In the model's rounds.
   SweepPoint point;
 };

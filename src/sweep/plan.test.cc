@@ -70,10 +70,10 @@ TEST(Plan, APointGoesOnWhileAnyOfItsEntriesWantsMore) {
 }
 
 TEST(Plan, TheStrongIdCoversTheNoiseTheRuleTheWindowAndTheMetadata) {
-  const Device device = *small_plan(10, 1).device;
-  Device noisier = device;
+  const SimulatedDevice device = *small_plan(10, 1).device;
+  SimulatedDevice noisier = device;
   noisier.noise_id += "0";
-  Device windowed = device;
+  SimulatedDevice windowed = device;
   windowed.model = device.model.with_windowing({70, 30});
   const std::set<std::string> ids{
       point_of({}, device, "a").strong_id,

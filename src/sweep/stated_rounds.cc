@@ -44,7 +44,7 @@ bool has_boundary_only_at_its_ends(const Model& model) {
 }
 
 /// The coordinates that may be time.
-std::vector<Axis> times_of(const Device& device) {
+std::vector<Axis> times_of(const SimulatedDevice& device) {
   const std::optional<std::vector<uint32_t>>& rising = device.facts.rising_axes;
   std::vector<Axis> axes = device.facts.axes;
   // Such a one only numbers phases of many rounds.
@@ -73,7 +73,7 @@ std::vector<Axis> times_of(const Device& device) {
 
 /// A round has at least one layer of measurements, unless it takes fresh qubits, which may all be measured at
 /// the end.
-bool has_too_few_measurements(const Device& device, Round stated) {
+bool has_too_few_measurements(const SimulatedDevice& device, Round stated) {
   const Round layers = device.facts.measurement_layers;
   const Round most = std::max(layers, device.model.source_length());
   return layers != 0 && device.facts.measurement_repeats > 1 && stated > most &&
@@ -90,13 +90,13 @@ bool has_too_few_measurements(const Device& device, Round stated) {
 
 }  // namespace
 
-std::optional<Round> steps_in_time(const Device& device) {
+std::optional<Round> steps_in_time(const SimulatedDevice& device) {
   if (device.facts.has_one_layer_of_noise) return 1;
   const std::vector<Axis> times = times_of(device);
   return times.size() == 1 ? std::optional(times[0].values - 1) : std::nullopt;
 }
 
-std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const Device& device) {
+std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const SimulatedDevice& device) {
   if (!entry.stated_rounds) return std::nullopt;
   const Round stated = *entry.stated_rounds;
   const std::string doubt =

@@ -13,7 +13,7 @@ namespace seamgrid {
 namespace {
 
 /// Its own, less the periods of a long loop that show nothing new.
-Round telling_length(const Device& device, std::span<const uint64_t> postselected) {
+Round telling_length(const SimulatedDevice& device, std::span<const uint64_t> postselected) {
   const Round length = device.model.source_length();
   const Round period = device.folding.period;
   const Round least = device.folding.slots() + 2 * device.reach + 16 * period;
@@ -54,7 +54,7 @@ class ErrorParities {
   using Group = uint64_t;
   static constexpr Group kUsual = 0;
 
-  ErrorParities(const Device& device, std::span<const uint64_t> postselected)
+  ErrorParities(const SimulatedDevice& device, std::span<const uint64_t> postselected)
       : device_(device),
         postselected_(postselected),
         length_(telling_length(device, postselected)),
@@ -97,7 +97,7 @@ class ErrorParities {
     }
   }
 
-  const Device& device_;
+  const SimulatedDevice& device_;
   std::span<const uint64_t> postselected_;
   Round length_;
   DisjointSets components_;
@@ -212,7 +212,7 @@ bool holds_case_by_case(const Channels& noise, size_t postselected) {
 
 }  // namespace
 
-bool corrects_all_errors(const Device& device, std::span<const uint64_t> postselected) {
+bool corrects_all_errors(const SimulatedDevice& device, std::span<const uint64_t> postselected) {
   using Group = ErrorParities::Group;
   const auto is_component = [&](uint32_t parity) { return parity >= postselected.size(); };
   ErrorParities errors(device, postselected);

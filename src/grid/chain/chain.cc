@@ -4,11 +4,11 @@
 #include <ranges>
 
 #include "decode/half_pass.h"
-#include "grid/chain/baton.h"
 #include "grid/chain/place.h"
 #include "grid/chain/quiet_tree.h"
 #include "grid/chain/scouted.h"
 #include "grid/chain/slice.h"
+#include "grid/chain/transcript.h"
 #include "grid/scratch.h"
 
 namespace seamgrid {
@@ -66,7 +66,7 @@ struct Memory {
   Bytes outgoing;
   Bytes from_twin;
   // In this exchange.
-  Saying to_baton, to_scout, from_scout;
+  Saying to_transcript, to_scout, from_scout;
 };
 
 /// One slice's letters, and the order of its steps.
@@ -78,7 +78,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
         passes_(place_.chains == 1 ? all_passes_ : all_passes_.subspan(place_.chain, 1)),
         run_(passes_),
         tree_(place_.slice, place_.slices, place_.has_scout),
-        baton_bytes_(place_.takes_baton() ? window.leg.baton : Blob()) {
+        transcript_bytes_(place_.takes_transcript() ? window.leg.transcript : Blob()) {
     if (place_.is_empty()) {
       progress_ = Progress::kFinished;
       return;
@@ -125,8 +125,8 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   bool finished() const override { return progress_ == Progress::kFinished || failed(); }
   bool failed() const override { return progress_ == Progress::kStuck; }
-  bool refutes_baton() const override { return refutes_baton_; }
-  Bytes take_baton() override { return std::move(next_baton_); }
+  bool refutes_transcript() const override { return refutes_transcript_; }
+  Bytes take_transcript() override { return std::move(next_transcript_); }
   RoundRange result_rounds() const override { return place_.result(place_.chain); }
   GridCounts counts() const override { return counts_; }
   bool cuts_edges() const override { return place_.slices > (place_.has_scout ? 2 : 1); }
@@ -197,9 +197,10 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   /// A quiet slice goes on taking strides, since its neighbours can't know that it has no news.
   void start_stride() {
-    const bool awaits_baton =
-        baton_.has_turns(now_.turn() + 1, Heading{.pass = now_.pass, .kind = Heading::kPeeling}.turn());
-    if (slice_.is_quiet() && !awaits_baton) tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
+    const bool awaits_transcript =
+        transcript_.has_turns(now_.turn() + 1, Heading{.pass = now_.pass, .kind = Heading::kPeeling}.turn());
+    if (slice_.is_quiet() && !awaits_transcript)
+      tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
     slice_.grow();
     start_exchange(Heading::kStride);
     write_letters();
@@ -228,18 +229,21 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     now_.stride++;
     if (kind != Heading::kStride) now_.stride = 0;
     for (const Side side : kSides) awaited_[side] = place_.has_cut(side) ? now_.turn() : kNoTurn;
-    if (!place_.takes_baton() && !place_.hands_baton()) return;
+    if (!place_.takes_transcript() && !place_.hands_transcript()) return;
     using enum Saying::Topic;
-    for (Saying* const saying : {&memory_->to_baton, &memory_->to_scout, &memory_->from_scout})
+    for (Saying* const saying : {&memory_->to_transcript, &memory_->to_scout, &memory_->from_scout})
       saying->start(kind == Heading::kStride ? kClusters : kind == Heading::kPeeling ? kTrees : kEdges);
-    if (place_.takes_baton()) memory_->inboxes[kEarlier].add(now_, baton_.at(now_.turn()).letter, now_);
+    if (place_.takes_transcript())
+      memory_->inboxes[kEarlier].add(now_, transcript_.at(now_.turn()).letter, now_);
   }
 
-  /// False if it refutes the baton, whose later letters would then make no sense here.
+  /// False if it refutes the transcript, whose later letters would then make no sense here.
   bool end_exchange() {
-    if (place_.hands_baton()) Baton::add(next_baton_, now_.turn(), memory_->to_scout, memory_->from_scout);
-    refutes_baton_ = place_.takes_baton() && memory_->to_baton.digest() != baton_.at(now_.turn()).digest;
-    return !refutes_baton_;
+    if (place_.hands_transcript())
+      Transcript::add(next_transcript_, now_.turn(), memory_->to_scout, memory_->from_scout);
+    refutes_transcript_ =
+        place_.takes_transcript() && memory_->to_transcript.digest() != transcript_.at(now_.turn()).digest;
+    return !refutes_transcript_;
   }
 
   bool has_heard_all() const { return (awaited_[kEarlier] | awaited_[kLater]) == kNoTurn; }
@@ -281,7 +285,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     if (letter == nullptr) return std::nullopt;
     awaited_[side] = letter->heading.has_sequel != 0 ? awaited_[side] + 1 : kNoTurn;
     counts_.exchanges = std::max(counts_.exchanges, letter->heading.hops);
-    if (side == kLater && place_.hands_baton()) memory_->from_scout.add(letter->body);
+    if (side == kLater && place_.hands_transcript()) memory_->from_scout.add(letter->body);
     return letter->body;
   }
 
@@ -327,8 +331,8 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
   void send_across(Side side) {
     const ByteView body = ByteView(memory_->outgoing).subspan(sizeof(Heading));
-    if (side == kEarlier && place_.takes_baton()) return memory_->to_baton.add(body);
-    if (side == kLater && place_.hands_baton()) memory_->to_scout.add(body);
+    if (side == kEarlier && place_.takes_transcript()) return memory_->to_transcript.add(body);
+    if (side == kLater && place_.hands_transcript()) memory_->to_scout.add(body);
     send_letter(place_.neighbour(side));
   }
 
@@ -365,10 +369,10 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   std::array<uint64_t, 2> awaited_{};  ///< The turn of the next letter that it needs from each side.
   std::array<bool, 2> owes_sequel_{};
 
-  const Blob baton_bytes_;
-  const Baton baton_{baton_bytes_.view()};
-  bool refutes_baton_ = false;
-  Bytes next_baton_;
+  const Blob transcript_bytes_;
+  const Transcript transcript_{transcript_bytes_.view()};
+  bool refutes_transcript_ = false;
+  Bytes next_transcript_;
 
   bool has_told_twin_ = false;
   std::optional<Heading::Kind> twin_;  ///< The kind of its letter, once that has come.
@@ -393,7 +397,7 @@ bool has_independent_parts(const Model& model, Rule rule) {
 RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex box) {
   const chain::Place place(model, split, box);
   return {place.input.begin,
-          place.hands_baton() ? static_cast<uint32_t>(split.slab.rounds()) : place.input.end};
+          place.hands_transcript() ? static_cast<uint32_t>(split.slab.rounds()) : place.input.end};
 }
 
 std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects,
@@ -401,7 +405,7 @@ std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, 
   using namespace chain;
   const Place place(window.model->model(), window, box);
   auto part = std::make_unique<ChainPart>(window, place, defects.slice(0, place.input.size()), state);
-  if (!place.hands_baton()) return part;
+  if (!place.hands_transcript()) return part;
   const Place ahead(window.model->model(), window, Place::kScout);
   const std::shared_ptr<kernel::State> its_state = borrow_scratch<kernel::State>();
   const RoundsView its_defects = defects.slice(ahead.input.begin - place.input.begin, ahead.input.size());

@@ -17,9 +17,9 @@ struct Place {
     return !is_empty() && (side == kEarlier ? own.begin != 0 : slice + 1 != slices);
   }
   /// Its earlier neighbour is the leg before.
-  bool takes_baton() const { return slice == 0 && has_cut(kEarlier); }
+  bool takes_transcript() const { return slice == 0 && has_cut(kEarlier); }
   /// Its later neighbour is the scout, which its unit runs too.
-  bool hands_baton() const { return has_scout && slice + 2 == slices; }
+  bool hands_transcript() const { return has_scout && slice + 2 == slices; }
   BoxIndex box_of(uint32_t other_slice) const { return other_slice * chains + chain; }
   BoxIndex neighbour(Side side) const { return box_of(side == kEarlier ? slice - 1 : slice + 1); }
   /// Twins halve their rounds.

@@ -23,8 +23,8 @@ class ScoutedPart final : public WindowPart, private Outbox {
 
   bool finished() const override { return own_->finished(); }
   bool failed() const override { return own_->failed(); }
-  bool refutes_baton() const override { return own_->refutes_baton(); }
-  Bytes take_baton() override { return own_->take_baton(); }
+  bool refutes_transcript() const override { return own_->refutes_transcript(); }
+  Bytes take_transcript() override { return own_->take_transcript(); }
   RoundRange result_rounds() const override { return own_->result_rounds(); }
   bool cuts_edges() const override { return own_->cuts_edges(); }
   void append(Round begin, Round end, RoundLists& edges) override { own_->append(begin, end, edges); }

@@ -7,9 +7,9 @@
 #include "base/overloaded.h"
 #include "catalog/job_plans.h"
 #include "control/disk_room.h"
+#include "job/files/job_files.h"
 #include "job/host/job_page.h"
 #include "job/host/policy.h"
-#include "job/job_files.h"
 
 namespace seamgrid {
 

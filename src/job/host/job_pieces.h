@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/guarded.h"
+#include "job/files/job_files.h"
 #include "job/job_catalog.h"
-#include "job/job_files.h"
 
 namespace seamgrid {
 

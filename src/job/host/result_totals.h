@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/job_files.h"
+#include "job/files/job_files.h"
 
 namespace seamgrid {
 

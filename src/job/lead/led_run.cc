@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "job/lead/policy.h"
-#include "job/stagger.h"
+#include "job/streams/stagger.h"
 
 namespace seamgrid {
 namespace {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "job/job_files.h"
+#include "job/files/job_files.h"
 #include "job/lead/policy.h"
 
 namespace seamgrid {

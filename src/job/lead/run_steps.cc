@@ -6,7 +6,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "job/job_files.h"
+#include "job/files/job_files.h"
 #include "job/lead/policy.h"
 #include "job/lead/run_end.h"
 

@@ -83,7 +83,7 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
   const auto model = session->models.find(orders.front().model.key);
   const uint32_t units = units_.responsive();
   const bool has_model = model != session->models.end() && model->second;
-  if (has_model && !std::holds_alternative<BoxJob>(orders.front().work))
+  if (has_model && !std::holds_alternative<BoxParcel>(orders.front().work))
     return submit(session, model->second, std::move(orders.front()));
   if (!has_model || orders.size() > units || scheduler_.load(now) > policy::kMostLoadToLend ||
       units_.backlog(Priority::kPrompt) > 2 * policy::kBorrowedPerUnit * units || has_others_grid(session)) {
@@ -123,11 +123,11 @@ void Lender::submit(const SessionPtr& session, std::shared_ptr<const PoolModel> 
                         .mishap = Mishap::kDeclined});
     session.tasks.erase(attempt);
   };
-  Job* const job = std::get_if<Job>(&order.work);
+  Parcel* const parcel = std::get_if<Parcel>(&order.work);
   const TaskPtr task = session->tasks[order.attempt] = std::make_shared<Task>(
       Task{.source = std::make_shared<TaskSource>(
                TaskSource{.model = std::move(model), .options = options, .is_guest = true}),
-           .work = job != nullptr ? Work(std::move(*job)) : std::get<Junction>(order.work),
+           .work = parcel != nullptr ? Work(std::move(*parcel)) : std::get<Junction>(order.work),
            .cost = std::chrono::nanoseconds(order.expected_ns),
            .on_result = on_result});
   scheduler_.submit(task, loop_.now());

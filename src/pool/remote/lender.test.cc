@@ -126,11 +126,11 @@ TEST(Borrower, SendsMoreOrdersAtOnceThanAFrameHolds) {
       LenderAddress{{"127.0.0.1", listener.port()}, nullptr, pack(std::vector<ToLender>())},
       Units::Handlers{.on_answer = [](const Answer&) {}, .on_quiet = [] {}});
   borrower->connect();
-  const Job job{.input = {{.code = Blob(Bytes(size_t{500} << 10))}}};
+  const Parcel parcel{.input = {{.code = Blob(Bytes(size_t{500} << 10))}}};
   for (const AttemptId attempt : {1, 2}) {
     std::vector<Order> orders(70);
     for (BoxIndex box = 0; box < orders.size(); box++)
-      orders[box] = {.attempt = attempt, .work = BoxJob{.job = job, .box = box}};
+      orders[box] = {.attempt = attempt, .work = BoxParcel{.parcel = parcel, .box = box}};
     borrower->start(std::move(orders), Priority::kPrompt, Clock::now());
   }
   borrower->flush();
@@ -161,17 +161,17 @@ class LenderTest : public testing::Test {
   bool is_lent(const Client& client, pool::AttemptId attempt, bool is_background = false) {
     const size_t before = units_.orders_by_priority[pool::Priority::kPrompt];
     client.ask(pool::Gang{
-        {{.attempt = attempt, .work = pool::BoxJob{}, .expected_ns = 1, .is_background = is_background}}});
+        {{.attempt = attempt, .work = pool::BoxParcel{}, .expected_ns = 1, .is_background = is_background}}});
     return units_.orders_by_priority[pool::Priority::kPrompt] > before;
   }
 
   pool::TaskPtr submit(const GridShape& grid) {
     using namespace pool;
     const Extent extent{.rounds = 8, .shot_length = 8};
-    const Job job{extent, {{0, 8, 0, failed_batch(extent, 0).edges}}, 8};
+    const Parcel parcel{extent, {{0, 8, 0, failed_batch(extent, 0).edges}}, 8};
     auto task =
-        std::make_shared<Task>(Task{std::make_shared<TaskSource>(TaskSource{model_, {.grid = grid}, 1}), job,
-                                    std::chrono::milliseconds(1), [](const TaskResult&) {}});
+        std::make_shared<Task>(Task{std::make_shared<TaskSource>(TaskSource{model_, {.grid = grid}, 1}),
+                                    parcel, std::chrono::milliseconds(1), [](const TaskResult&) {}});
     scheduler_.submit(task, Clock::now());
     scheduler_.dispatch(Clock::now());
     return task;
@@ -345,8 +345,8 @@ TEST_P(BusyLender, DeclinesBoxesAndQueuesWholeTasks) {
   run_until(io, [&] { return heard.size() == 2; });
   const auto is_lent = [&](AttemptId attempt, Duration cost) {
     const size_t before = lent.orders_by_priority[Priority::kPrompt];
-    ask(Gang{
-        {Order{.attempt = attempt, .work = BoxJob{}, .expected_ns = static_cast<uint64_t>(cost.count())}}});
+    ask(Gang{{Order{
+        .attempt = attempt, .work = BoxParcel{}, .expected_ns = static_cast<uint64_t>(cost.count())}}});
     return lent.orders_by_priority[Priority::kPrompt] > before;
   };
 
@@ -357,7 +357,7 @@ TEST_P(BusyLender, DeclinesBoxesAndQueuesWholeTasks) {
   EXPECT_TRUE(lent.is_cancelled(1)) << "a silent borrower keeps no units";
   if (GetParam()) {
     const auto source = std::make_shared<TaskSource>(TaskSource{prepared, {.grid = GridShape{}}, 1});
-    const Task task{source, Job{}, std::chrono::hours(1), [](const TaskResult&) {}};
+    const Task task{source, Parcel{}, std::chrono::hours(1), [](const TaskResult&) {}};
     scheduler.submit(std::make_shared<Task>(task), Clock::now());
     scheduler.dispatch(Clock::now());
   } else {

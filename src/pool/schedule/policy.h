@@ -11,8 +11,8 @@ using std::chrono::milliseconds;
 
 // Sizes of work.
 
-/// A job of several windows should take one unit about this long: less wastes messages, and more adds lag.
-constexpr Duration kJobTarget = milliseconds(1);
+/// A parcel of several windows should take one unit about this long: less wastes messages, and more adds lag.
+constexpr Duration kParcelTarget = milliseconds(1);
 /// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
 constexpr Duration kReadAheadPerUnit = milliseconds(20);
 /// Streams that resume from their cursors come together, each with a second of work. So for this long a new
@@ -22,7 +22,7 @@ constexpr Duration kNewStream = milliseconds(2000);
 constexpr Duration kShortQueue = milliseconds(3);
 constexpr double kNoLoad = 1e-4;
 /// Until a stream's first result its costs are a guess, which may be twenty times too low. So it gets only
-/// this much, or two jobs.
+/// this much, or two parcels.
 constexpr Duration kWorkOnTrust = milliseconds(3);
 
 // Shares.
@@ -85,7 +85,7 @@ constexpr Duration kLegMargin = milliseconds(15);
 constexpr uint32_t kShortestScout = 24;
 constexpr double kFirstScoutPerDefect = 0.25;
 constexpr double kLongestScout = 1. / 3;  ///< Of a window.
-/// When a baton is refuted, and when it holds. So about one in twenty is refuted.
+/// When a transcript is refuted, and when it holds. So about one in twenty is refuted.
 constexpr double kScoutGrows = 1.35;
 constexpr double kScoutShrinks = 0.985;
 /// Clusters span thinner slices too often.

@@ -27,8 +27,8 @@ bool may_be_prompt(const Task& task) {
 /// slices would only wait.
 GridShape fit_to_leg(const GridShape& shape, const Task& task) {
   if (task.leg.is_whole()) return shape;
-  const Job& job = std::get<Job>(task.work);
-  const Round window = job.segment(task.source->model->model().windowing(), 0).window.rounds();
+  const Parcel& parcel = std::get<Parcel>(task.work);
+  const Round window = parcel.segment(task.source->model->model().windowing(), 0).window.rounds();
   const Round least = std::max<Round>(kLeastBoxRounds, task.leg.has_scout() ? window - task.leg.end : 0);
   return {1, 1, std::clamp<uint32_t>((window - task.leg.begin) / least, 1, shape.units())};
 }
@@ -39,8 +39,8 @@ Priority priority_abroad(const Task& task) {
 }
 
 bool may_travel(const Task& task) {
-  const Job* const job = std::get_if<Job>(&task.work);
-  return job == nullptr || job->input_bytes() + job->input.size() <= kMostBorrowedBytes;
+  const Parcel* const parcel = std::get_if<Parcel>(&task.work);
+  return parcel == nullptr || parcel->input_bytes() + parcel->input.size() <= kMostBorrowedBytes;
 }
 
 bool would_hold_up_clocks(const Task& task, uint32_t boxes) {
@@ -54,9 +54,9 @@ void note_shortage(const Task& task, Time now) {
 /// One machine's boxes travel in one frame, and each may have its own copy of the window.
 uint32_t most_travelling_boxes(const Task& task) {
   constexpr size_t kOverhead = 32;
-  const Job& job = std::get<Job>(task.work);
-  const size_t items = job.input.size() + (job.carried_in ? job.carried_in->size() : 0);
-  return kMaxFrameBytes * 3 / 4 / (job.input_bytes() + kOverhead * (items + 1));
+  const Parcel& parcel = std::get<Parcel>(task.work);
+  const size_t items = parcel.input.size() + (parcel.carried_in ? parcel.carried_in->size() : 0);
+  return kMaxFrameBytes * 3 / 4 / (parcel.input_bytes() + kOverhead * (items + 1));
 }
 
 }  // namespace
@@ -307,7 +307,7 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   for (const Part& part : attempt.parts)
     part.units->start(make_orders(*task, id, shape, part.begin, part.end, part.units == &local_), priority,
                       now);
-  if (boxes > 1) attempt.code = warm_room_for_edges(std::get<Job>(task->work));
+  if (boxes > 1) attempt.code = warm_room_for_edges(std::get<Parcel>(task->work));
 }
 
 void Scheduler::relay(Relay relay) {
@@ -346,8 +346,9 @@ void Scheduler::answered(Answer answer, Time now) {
   if (!ended.outcomes.empty()) {
     task->source->short_since.reset();
     Outcome joined = join_outcomes(ended.outcomes, std::move(ended.code));
-    ended.result.outcome = task->leg.is_whole() ? whole_outcome(std::get<Job>(task->work), std::move(joined))
-                                                : std::move(joined);
+    ended.result.outcome = task->leg.is_whole()
+                               ? whole_outcome(std::get<Parcel>(task->work), std::move(joined))
+                               : std::move(joined);
     task->source->box_speeds.add(ended.round_times);
   }
   finish(*task, std::move(ended.result), now);
@@ -358,7 +359,7 @@ void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   abandon(id, now);
   // The whole window decides what fails.
   if (!task->leg.is_whole() && mishap != Mishap::kDeclined && mishap != Mishap::kKilled)
-    return finish(*task, {.refutes_baton = mishap == Mishap::kRefuted}, now);
+    return finish(*task, {.refutes_transcript = mishap == Mishap::kRefuted}, now);
   if (mishap == Mishap::kDeclined) {
     task->unstarted++;
     note_shortage(*task, now);

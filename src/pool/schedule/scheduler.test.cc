@@ -42,8 +42,8 @@ class SchedulerTest : public testing::Test {
   void submit(const std::shared_ptr<const TaskSource>& source, Duration cost,
               std::function<void(TaskResult)> done) {
     const Extent extent{.rounds = 8, .shot_length = 8};
-    const Job job{extent, {{0, 8, 0, failed_batch(extent, 0).edges}}, 8};
-    scheduler_.submit(std::make_shared<Task>(Task{source, job, cost, std::move(done)}), now_);
+    const Parcel parcel{extent, {{0, 8, 0, failed_batch(extent, 0).edges}}, 8};
+    scheduler_.submit(std::make_shared<Task>(Task{source, parcel, cost, std::move(done)}), now_);
     scheduler_.dispatch(now_);
   }
 

@@ -32,10 +32,10 @@ struct TaskResult {
   uint32_t units = 1;
   GridCounts counts;
   Duration cold{};  ///< The part of `cpu` that went on fresh memory.
-  bool refutes_baton = false;
+  bool refutes_transcript = false;
 };
 
-using Work = std::variant<Job, Junction>;
+using Work = std::variant<Parcel, Junction>;
 
 /// Work that needs one result, however many attempts that takes.
 struct Task {
@@ -44,7 +44,7 @@ struct Task {
   Duration cost{};  ///< Expected, on one unit.
   /// Null once the task has its result or is cancelled.
   std::function<void(TaskResult)> on_result;
-  Leg leg;  ///< Of a job.
+  Leg leg;  ///< Of a parcel.
 
   // The rest is the scheduler's.
 
@@ -60,7 +60,7 @@ struct Task {
   uint32_t crashes = 0;    ///< Of those deaths, the ones that came from within.
 
   const DecodeOptions& options() const { return source->options; }
-  /// Whether it is a job that a grid can take.
+  /// Whether it is a parcel that a grid can take.
   bool is_one_window() const;
   bool is_last_leg() const { return !leg.is_whole() && !leg.has_scout(); }
 };

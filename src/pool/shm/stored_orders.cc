@@ -18,8 +18,8 @@ struct StoredOrder {
 };
 
 std::span<CodePiece> pieces_of(Order& order) {
-  if (auto* const box = std::get_if<BoxJob>(&order.work)) return box->job.input;
-  if (auto* const job = std::get_if<Job>(&order.work)) return job->input;
+  if (auto* const box = std::get_if<BoxParcel>(&order.work)) return box->parcel.input;
+  if (auto* const parcel = std::get_if<Parcel>(&order.work)) return parcel->input;
   return {};
 }
 
@@ -75,7 +75,7 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
       SG_CHECK(orders.size() == 1);
       // A box reaches its rounds by the headers of the blocks before them in their piece, a cache miss each.
       constexpr uint32_t kPieces = 12;
-      std::vector<CodePiece>& input = std::get<BoxJob>(order.work).job.input;
+      std::vector<CodePiece>& input = std::get<BoxParcel>(order.work).parcel.input;
       input = split_pieces(input, 1 + (input.back().end() - input.front().first) / std::min(boxes, kPieces));
     }
     next.codes.clear();
@@ -103,7 +103,7 @@ Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t inde
   const Blob rounds = store.read({stored.rounds_offset, stored.rounds_size});
   for (size_t piece = 0; const auto [offset, size] : stored.codes)
     pieces_of(stored.order)[piece++].code = rounds.slice(offset, size);
-  if (stored.is_shared) std::get<BoxJob>(stored.order.work).box += index;
+  if (stored.is_shared) std::get<BoxParcel>(stored.order.work).box += index;
   return std::move(stored.order);
 }
 

@@ -15,9 +15,9 @@ Blob numbered_bytes(size_t size) {
 }
 
 Order box_with(BoxIndex box, std::initializer_list<Blob> codes) {
-  BoxJob job{.box = box};
-  for (const Blob& code : codes) job.job.input.push_back({.rounds = 1, .code = code});
-  return {.attempt = 1, .work = job};
+  BoxParcel parcel{.box = box};
+  for (const Blob& code : codes) parcel.parcel.input.push_back({.rounds = 1, .code = code});
+  return {.attempt = 1, .work = parcel};
 }
 
 TEST(StoredOrders, KeepsOverlappingRoundsOnceAndGivesEachBoxItsOwn) {
@@ -45,16 +45,17 @@ TEST(StoredOrders, GivesEachBoxOfASharedOrderItsNumberAndAnyOfTheRounds) {
   }
   Bytes code;
   encode_rounds(rounds, code);
-  const Job job{.input = {{kSkipped, kRounds - kSkipped, kSkipped, Blob(code)}}};
+  const Parcel parcel{.input = {{kSkipped, kRounds - kSkipped, kSkipped, Blob(code)}}};
   OrderStore store;
-  const StoredOrders stored = store_orders({Order{.work = BoxJob{.job = job, .boxes = kBoxes}}}, store);
+  const StoredOrders stored =
+      store_orders({Order{.work = BoxParcel{.parcel = parcel, .boxes = kBoxes}}}, store);
   ASSERT_EQ(stored.orders.size(), kBoxes);
   for (uint32_t box = 0; box < kBoxes; box++) {
     const Order order = load_order(store, stored.orders[box], box);
     EXPECT_EQ(order.box(), box);
     const Round first = kSkipped + 7 * box;
     RoundLists own;
-    ASSERT_TRUE(decode_pieces(std::get<BoxJob>(order.work).job.input, first, first + 7, own));
+    ASSERT_TRUE(decode_pieces(std::get<BoxParcel>(order.work).parcel.input, first, first + 7, own));
     EXPECT_TRUE(std::ranges::equal(own.items, RoundsView(rounds).slice(first, 7).all_items()));
   }
   stored.release(store);
@@ -64,10 +65,10 @@ TEST(StoredOrders, GivesEachBoxOfASharedOrderItsNumberAndAnyOfTheRounds) {
 
 TEST(StoredOrders, LoadsAWindowOfMoreBatchesThanAMessageMayHave) {
   OrderStore store;
-  Job job;
-  job.input.assign(Unpacker::kMaxItems / 2 + 1, {.rounds = 1, .code = numbered_bytes(1)});
-  const StoredOrders stored = store_orders({Order{.work = job}}, store);
-  EXPECT_EQ(std::get<Job>(load_order(store, stored.orders[0], 0).work).input.size(), job.input.size());
+  Parcel parcel;
+  parcel.input.assign(Unpacker::kMaxItems / 2 + 1, {.rounds = 1, .code = numbered_bytes(1)});
+  const StoredOrders stored = store_orders({Order{.work = parcel}}, store);
+  EXPECT_EQ(std::get<Parcel>(load_order(store, stored.orders[0], 0).work).input.size(), parcel.input.size());
 }
 
 }  // namespace

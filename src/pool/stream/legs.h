@@ -4,7 +4,7 @@
 // do after its last round. journal/decisions/legs.md has the gains.
 
 #include "grid/window_part.h"
-#include "pool/job.h"
+#include "pool/parcel.h"
 #include "pool/planner.h"
 
 namespace seamgrid::pool {
@@ -28,16 +28,16 @@ class Legs {
   /// Drops those that a declared length has outdated: it may stretch the segment over rounds whose edges they
   /// didn't keep.
   void fit(const Segment& segment);
-  /// The next one, for a job of the window's rounds so far, whose input it trims.
-  Leg next(const Model& model, Job& job, std::optional<LegEnds> ends);
+  /// The next one, for a parcel of the window's rounds so far, whose input it trims.
+  Leg next(const Model& model, Parcel& parcel, std::optional<LegEnds> ends);
   void add(uint32_t end, Outcome outcome);
-  /// The next one has refuted its baton.
+  /// The next one has refuted its transcript.
   void drop_last();
   /// One has failed, so the window must go whole.
   void give_up();
   bool has_given_up() const { return has_given_up_; }
-  /// The outcome of the whole job.
-  Outcome finish(const Job& job, Outcome last);
+  /// The outcome of the whole parcel.
+  Outcome finish(const Parcel& parcel, Outcome last);
 
  private:
   std::vector<uint32_t> ends_;
@@ -57,7 +57,7 @@ class LegPacer {
   /// The latest rounds have completed one.
   void on_window(Time now);
   /// Scouts get as long as the stream's clusters need.
-  void on_baton(bool has_held);
+  void on_transcript(bool has_held);
 
   /// For a window of `rounds`, of which so many have come. Nothing, if it had better wait.
   std::optional<LegEnds> next(const Legs& legs, Round present, Round rounds, uint32_t units, Time now) const;

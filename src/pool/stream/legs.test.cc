@@ -42,9 +42,9 @@ class InlineUnits final : public OwnUnits {
   void start(std::vector<Order> orders, Priority, Time) override {
     const Order& order = orders.at(0);
     const auto model = models_.model(order.model);
-    if (const Job* const job = std::get_if<Job>(&order.work)) {
+    if (const Parcel* const parcel = std::get_if<Parcel>(&order.work)) {
       seen_.whole++;
-      answer({order.attempt, correctors_[0].run(*model, order.rule, *job)}, job->input_bytes());
+      answer({order.attempt, correctors_[0].run(*model, order.rule, *parcel)}, parcel->input_bytes());
     } else if (const Junction* const junction = std::get_if<Junction>(&order.work)) {
       answer({order.attempt, correctors_[0].run(*model, *junction)}, 0);
     } else {
@@ -71,13 +71,13 @@ class InlineUnits final : public OwnUnits {
 
  private:
   void run_boxes(Order order) {
-    auto& box = std::get<BoxJob>(order.work);
+    auto& box = std::get<BoxParcel>(order.work);
     seen_.whole += box.leg.is_whole();
     seen_.early_legs += box.leg.has_scout();
     seen_.first_legs += box.leg.has_scout() && box.leg.begin == 0;
     seen_.on_grids += box.leg.has_scout() && box.boxes > 1;
     if (!box.leg.is_whole() && !box.leg.has_scout())
-      seen_.last_legs.push_back(box.job.input_end - box.job.input.front().first);
+      seen_.last_legs.push_back(box.parcel.input_end - box.parcel.input.front().first);
     std::deque<BoxRun> runs;
     const auto send = [&](const BoxHeader& header, ByteView body) { runs[header.to].receive(header, body); };
     for (; box.box < box.boxes; box.box++) runs.emplace_back(order, send);
@@ -95,7 +95,7 @@ class InlineUnits final : public OwnUnits {
       if (refutes) its = {.attempt = order.attempt, .mishap = Mishap::kRefuted};
       its.box = i;
       seen_.refuted += its.mishap == Mishap::kRefuted;
-      answer(std::move(its), box.job.input_bytes() / box.boxes);
+      answer(std::move(its), box.parcel.input_bytes() / box.boxes);
     }
   }
 
@@ -253,7 +253,7 @@ TEST_F(LegsOfLongShots, EndThoughNoScoutIsLongEnoughForTheLast) {
   EXPECT_GT(seen_.refuted, 0);
 }
 
-TEST_F(LegsOfLongShots, EndWhateverTheCostsAndWhicheverBatonsAreRefuted) {
+TEST_F(LegsOfLongShots, EndWhateverTheCostsAndWhicheverTranscriptsAreRefuted) {
   const auto whole = decode({}, kLength, /*background=*/true);
   ASSERT_EQ(whole.size(), 1);
   for (uint64_t seed = 0; seed < 4; seed++) {

@@ -15,7 +15,7 @@ class BoxRun final : private Outbox {
   /// Sends a frame to the unit that has box `header.to`.
   using Send = std::function<void(const BoxHeader& header, ByteView body)>;
 
-  /// `order` holds a `BoxJob`.
+  /// `order` holds a `BoxParcel`.
   BoxRun(Order order, Send send);
 
   /// Drops a frame for another box.
@@ -27,7 +27,7 @@ class BoxRun final : private Outbox {
 
  private:
   void send(BoxIndex to, ByteView message) override;
-  const BoxJob& box_job() const { return std::get<BoxJob>(order_.work); }
+  const BoxParcel& box_parcel() const { return std::get<BoxParcel>(order_.work); }
   /// False if the rounds are malformed, or the window is not for a grid.
   bool start(MappedModels& cache, Corrector& corrector);
   std::optional<Outcome> finish(Corrector& corrector);

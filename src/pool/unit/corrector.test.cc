@@ -18,11 +18,11 @@ TEST(Corrector, TellsAWindowThatIsTooLargeFromOneWithoutACorrection) {
     for (uint32_t round = 0; round < length; round++) defects.end_round();
     Bytes code;
     encode_rounds(defects, code);
-    const Job job{.extent = {.rounds = length, .shot_length = length},
-                  .input = {{.rounds = length, .code = Blob(std::move(code))}},
-                  .input_end = length,
-                  .carried_in = std::vector<EdgeIndex>()};
-    return Corrector().run(model, kDefaultRule, job).batches.at(0);
+    const Parcel parcel{.extent = {.rounds = length, .shot_length = length},
+                        .input = {{.rounds = length, .code = Blob(std::move(code))}},
+                        .input_end = length,
+                        .carried_in = std::vector<EdgeIndex>()};
+    return Corrector().run(model, kDefaultRule, parcel).batches.at(0);
   };
   EXPECT_TRUE(first_batch(kLength, {}).is_too_large);
   const CorrectionBatch malformed = first_batch(20, {1'000'000});

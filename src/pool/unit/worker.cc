@@ -28,8 +28,8 @@ void relax([[maybe_unused]] int times) {
 
 /// On a prompt worker. A junction has nowhere else to go.
 std::optional<Duration> budget_of(const Order& order) {
-  const BoxJob* const box = std::get_if<BoxJob>(&order.work);
-  if (box != nullptr ? box->effort != Effort::kBounded : !std::holds_alternative<Job>(order.work))
+  const BoxParcel* const box = std::get_if<BoxParcel>(&order.work);
+  if (box != nullptr ? box->effort != Effort::kBounded : !std::holds_alternative<Parcel>(order.work))
     return std::nullopt;
   // One window may take many times the trials of the next, so only the harm to others bounds them.
   if (order.rule == Rule::kEnsemble) return policy::kLongestBox;
@@ -77,8 +77,8 @@ bool Worker::run_next_order() {
     budget_ = backplane_.class_of(id_) == WorkerClass::kPrompt ? budget_of(order) : std::nullopt;
     Answer answer{.attempt = attempt_};
     try {
-      answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
-                                                          : run_whole(order);
+      answer = std::holds_alternative<BoxParcel>(order.work) ? run_box(std::move(order), *queue, *taken)
+                                                             : run_whole(order);
     } catch (const Interrupted&) {
       answer.mishap = Mishap::kGaveUp;
     }
@@ -103,8 +103,8 @@ void Worker::on_pause(Pause pause) {
 
 Answer Worker::run_whole(const Order& order) {
   const std::shared_ptr<const KernelModel> model = cache_.model(order.model);
-  if (const Job* job = std::get_if<Job>(&order.work))
-    return {order.attempt, corrector_.run(*model, order.rule, *job)};
+  if (const Parcel* parcel = std::get_if<Parcel>(&order.work))
+    return {order.attempt, corrector_.run(*model, order.rule, *parcel)};
   return {order.attempt, corrector_.run(*model, std::get<Junction>(order.work))};
 }
 

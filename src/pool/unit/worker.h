@@ -8,7 +8,7 @@
 
 namespace seamgrid::pool {
 
-/// One thread of a unit. It takes one order at a time from the pool's queues: a whole job, or a box of a
+/// One thread of a unit. It takes one order at a time from the pool's queues: a whole parcel, or a box of a
 /// grid.
 class Worker {
  public:

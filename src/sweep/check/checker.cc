@@ -100,7 +100,7 @@ bool Checker::compare_with_reference(const std::function<bool()>& gives_up) try 
                       static_cast<uint32_t>(before + segment.window.end - segment.begin),
                       segment.window.shot_length};
   Sample sent;
-  Generator().generate(*plan_.device, plan_.key, needed, sent);
+  NoiseSampler().generate(*plan_.device, plan_.key, needed, sent);
   const auto check_in = [&] {
     if (gives_up() || Clock::now() >= compares_until_.load()) throw GivenUp();
   };

@@ -19,10 +19,10 @@ CorrectionBatch send_shot(const StreamPlan& plan, Checker& checker) {
   Sample sample;
   for (Round first = 0; first < shot.rounds; first += 10) {
     const Extent extent{shot.at(first), 10, shot.shot_length};
-    Generator().generate(*plan.device, plan.key, extent, sample);
+    NoiseSampler().generate(*plan.device, plan.key, extent, sample);
     checker.expect({extent, Time::max(), Digest(*plan.device, extent, sample)});
   }
-  Generator().generate(*plan.device, plan.key, shot, sample);
+  NoiseSampler().generate(*plan.device, plan.key, shot, sample);
   Bytes code;
   encode_rounds(*reference_shot(plan.device->model, kDefaultRule, shot.shot_length, sample.defects), code);
   return {.extent = shot, .edges = Blob(code), .depends_until = shot.rounds};

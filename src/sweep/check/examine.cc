@@ -47,7 +47,7 @@ void time_segments(const Model& model, const CorrectionBatch& batch, const Ledge
   }
 }
 
-void check_rounds(const Device& device, const CorrectionBatch& batch, LedgerPage& sent,
+void check_rounds(const SimulatedDevice& device, const CorrectionBatch& batch, LedgerPage& sent,
                   const RoundLists& edges, Findings& findings) {
   const Model& model = device.model;
   const Extent& extent = batch.extent;

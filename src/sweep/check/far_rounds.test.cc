@@ -20,7 +20,7 @@ std::pair<Deliveries, Delays> run_around(Round middle, Round shot_length) {
   const Extent sent{all.at(first_needed_round(windowing, from)), kRounds + 140, shot_length};
 
   Sample sample;
-  Generator().generate(*plan.device, plan.key, sent, sample);
+  NoiseSampler().generate(*plan.device, plan.key, sent, sample);
   Bytes code;
   encode_rounds(sample.defects, code);
   Checker checker(plan, {});

@@ -8,7 +8,7 @@
 namespace seamgrid {
 namespace {
 
-Sites sites_from(const Device& device, Round round) {
+Sites sites_from(const SimulatedDevice& device, Round round) {
   const uint32_t bits = device.edge_ends.detector_bits;
   return {static_cast<uint32_t>(round << bits), bits};
 }
@@ -40,7 +40,7 @@ uint32_t look_up(const Blob& packed, std::span<const EdgeIndex> edges, uint32_t*
   return sum;
 }
 
-Fingerprint fingerprint_packed(const Device& device, const Position& first, Round shot_length,
+Fingerprint fingerprint_packed(const SimulatedDevice& device, const Position& first, Round shot_length,
                                RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
   thread_local std::vector<uint32_t> scratch;
   uint32_t* const words = room_in(scratch, edges.starts.back());
@@ -67,7 +67,7 @@ Fingerprint fingerprint_packed(const Device& device, const Position& first, Roun
   return SG_FOR_INSTRUCTION_SET(set, hash_edges)(edges, sites);
 }
 
-Fingerprint fingerprint_unpacked(const Device& device, const Position& first, Round shot_length,
+Fingerprint fingerprint_unpacked(const SimulatedDevice& device, const Position& first, Round shot_length,
                                  RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
   thread_local RoundLists ends;
   ends.clear();
@@ -87,17 +87,18 @@ Fingerprint fingerprint_unpacked(const Device& device, const Position& first, Ro
 
 }  // namespace
 
-Fingerprint fingerprint_defects(const Device& device, Round first, RoundsView defects, InstructionSet set) {
+Fingerprint fingerprint_defects(const SimulatedDevice& device, Round first, RoundsView defects,
+                                InstructionSet set) {
   return SG_FOR_INSTRUCTION_SET(set, hash_detectors)(defects, sites_from(device, first));
 }
 
-Fingerprint fingerprint_edges(const Device& device, const Position& first, Round shot_length,
+Fingerprint fingerprint_edges(const SimulatedDevice& device, const Position& first, Round shot_length,
                               RoundsView edges, std::span<uint64_t> observables, InstructionSet set) {
   const auto fingerprint = device.edge_ends.packed.empty() ? fingerprint_unpacked : fingerprint_packed;
   return fingerprint(device, first, shot_length, edges, observables, set);
 }
 
-Fingerprint fingerprint_carried(const Device& device, const Position& at, Round shot_length,
+Fingerprint fingerprint_carried(const SimulatedDevice& device, const Position& at, Round shot_length,
                                 std::span<const EdgeIndex> edges) {
   const EdgeEnds& ends = device.edge_ends;
   const uint32_t kind = device.model.kind_index(at.round_in_shot, shot_length);

@@ -7,7 +7,7 @@
 
 #include "model/dem/observable_sets.h"
 #include "model/fixtures.testing.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 
 namespace seamgrid {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 TEST(Fingerprint, OfEdgesIsThatOfTheDefectsTheyCauseWhetherOrNotTheirEndsArePacked) {
   std::mt19937 random(1);
   for (const char* more : {"", "\nerror(0.01) D0 D1 L70"}) {
-    const Device device(compile_noisy_model(surface_code_dem({.distance = 7}) + more, "test"));
+    const SimulatedDevice device(compile_noisy_model(surface_code_dem({.distance = 7}) + more, "test"));
     ASSERT_EQ(device.edge_ends.packed.empty(), *more != 0);
     const Model& model = device.model;
     const Round length = model.source_length();
@@ -70,7 +70,7 @@ TEST(Fingerprint, OfEdgesIsThatOfTheDefectsTheyCauseWhetherOrNotTheirEndsArePack
 }
 
 TEST(Fingerprint, NoFourOrFewerNearbyDetectorsCancel) {
-  const Device device(compile_noisy_model(surface_code_dem({.distance = 7}), "test"));
+  const SimulatedDevice device(compile_noisy_model(surface_code_dem({.distance = 7}), "test"));
   std::vector<Fingerprint> singles{0};
   for (Round round = 0; round < 8; ++round) {
     for (DetectorIndex detector = 0; detector < 90; ++detector)

@@ -25,7 +25,7 @@ void add_parts(const Digest& digest, size_t first, size_t end, uint64_t shot, si
 
 }  // namespace
 
-Digest::Digest(const Device& device, const Extent& extent, const Sample& sample) {
+Digest::Digest(const SimulatedDevice& device, const Extent& extent, const Sample& sample) {
   const Round core = device.model.windowing().core;
   const size_t words = observable_words(device.model);
   const size_t most_parts = 2 + (core != 0 ? extent.rounds / core : 0) +
@@ -94,7 +94,7 @@ std::optional<LedgerPage> Ledger::page(Round first, Round count, Round beyond) c
 }
 
 void Ledger::add_to_page(const SentBatch& batch, uint32_t offset, uint32_t count, LedgerPage& page) const {
-  const Device& device = *plan_.device;
+  const SimulatedDevice& device = *plan_.device;
   const size_t words = observable_words(device.model);
   const std::vector<Digest::Part>& parts = batch.digest.parts;
   const auto first = std::ranges::upper_bound(parts, offset, {}, &Digest::Part::end);
@@ -105,10 +105,10 @@ void Ledger::add_to_page(const SentBatch& batch, uint32_t offset, uint32_t count
                      words, page);
 
   // There was no room for the digest, or a seal has cut one of its parts.
-  thread_local Generator generator;
+  thread_local NoiseSampler sampler;
   thread_local Sample sample;
   const Extent extent{batch.extent.at(offset), count, batch.extent.shot_length};
-  generator.generate(device, plan_.key, extent, sample);
+  sampler.generate(device, plan_.key, extent, sample);
   const Digest digest(device, extent, sample);
   add_parts(digest, 0, digest.parts.size(), extent.first.shot, words, page);
 }

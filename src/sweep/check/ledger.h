@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/spin_first_mutex.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "sweep/check/fingerprint.h"
 #include "sweep/run/stream_plan.h"
 
@@ -21,7 +21,7 @@ struct Digest {
   };
 
   Digest() = default;
-  Digest(const Device& device, const Extent& extent, const Sample& sample);
+  Digest(const SimulatedDevice& device, const Extent& extent, const Sample& sample);
 
   std::vector<Part> parts;
   std::vector<uint64_t> observables;  ///< `observable_words` for each part.

@@ -19,7 +19,7 @@ std::shared_ptr<const GapGraph> SharedGapGraph::of(const Model& model, Rule rule
   return std::make_shared<GapGraph>(KernelModel(model), rule, shot_length);
 }
 
-ShotGaps::ShotGaps(SharedGapGraph& graph, const Device& device, Rule rule, Round shot_length,
+ShotGaps::ShotGaps(SharedGapGraph& graph, const SimulatedDevice& device, Rule rule, Round shot_length,
                    const NoiseKey& key, GapRoom* room)
     : graph_(graph),
       device_(device),
@@ -41,7 +41,7 @@ void ShotGaps::rest() {
 Gap ShotGaps::least_gap(const Position& start, std::span<const uint64_t> mistakes) {
   const Round length = shot_length_;
   if (!decoder_) decoder_.emplace(graph_.of(device_.model, rule_, length, room_));
-  generator_.generate(device_, key_, {start, static_cast<uint32_t>(length), length}, sample_);
+  sampler_.generate(device_, key_, {start, static_cast<uint32_t>(length), length}, sample_);
   predicted_.assign(mistakes.begin(), mistakes.end());
   for (size_t i = 0; i < sample_.observables.size(); ++i)
     predicted_[i % predicted_.size()] ^= sample_.observables[i];

@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "decode/gap_decoder.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "sweep/check/gap_room.h"
 
 namespace seamgrid {
@@ -26,8 +26,8 @@ class SharedGapGraph {
 class ShotGaps {
  public:
   /// `graph`, `device` and any `room` must outlive this.
-  ShotGaps(SharedGapGraph& graph, const Device& device, Rule rule, Round shot_length, const NoiseKey& key,
-           GapRoom* room);
+  ShotGaps(SharedGapGraph& graph, const SimulatedDevice& device, Rule rule, Round shot_length,
+           const NoiseKey& key, GapRoom* room);
 
   /// The least gap of the shot that starts there, whose `mistakes` are the observables predicted wrongly.
   Gap least_gap(const Position& start, std::span<const uint64_t> mistakes);
@@ -36,14 +36,14 @@ class ShotGaps {
 
  private:
   SharedGapGraph& graph_;
-  const Device& device_;
+  const SimulatedDevice& device_;
   const Rule rule_;
   const Round shot_length_;
   GapRoom* const room_;
   GapRoom::Claim claim_;
   std::optional<GapDecoder> decoder_;
   const NoiseKey key_;
-  Generator generator_;
+  NoiseSampler sampler_;
   Sample sample_;
   std::vector<uint64_t> predicted_;
   std::vector<Gap> gaps_;

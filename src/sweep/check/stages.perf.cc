@@ -133,7 +133,7 @@ class Stopwatch {
 void stages(benchmark::State& state) {
   const char* const file = std::getenv("SEAMGRID_WORKLOAD");
   static const Mix kMix(file != nullptr ? file : "bench/workloads/night.toml");
-  Generator generator;
+  NoiseSampler sampler;
   Sample sample;
   Bytes code;
   Stopwatch watch;
@@ -145,7 +145,7 @@ void stages(benchmark::State& state) {
       const Extent& extent = batch.corrections.extent;
       const size_t defects = batch.syndrome.defects.items.size();
       empty_cache();
-      watch.time("draw", defects, [&] { generator.generate(*plan.device, plan.key, extent, sample); });
+      watch.time("draw", defects, [&] { sampler.generate(*plan.device, plan.key, extent, sample); });
       code.clear();
       watch.time("encode", defects, [&] { encode_rounds(sample.defects, code); });
       watch.time("digest", defects, [&] { benchmark::DoNotOptimize(Digest(*plan.device, extent, sample)); });

@@ -16,7 +16,7 @@
 #include "base/parallel.h"
 #include "model/limits.h"
 #include "noise/compile.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "noise/unmatched.h"
 #include "sweep/devices/measurement_repeats.h"
 #include "sweep/devices/rising_axes.h"
@@ -41,7 +41,7 @@ struct CachedDevice {
 };
 
 /// A checksum, then the device. The file's name covers the format's version.
-Bytes stored_form(const Device& device) {
+Bytes stored_form(const SimulatedDevice& device) {
   CachedDevice cached{Blob(device.stored_form()), {}, device.facts};
   for (const Model* former = device.model.former(); former != nullptr; former = former->former())
     cached.former_models.insert(cached.former_models.begin(), former->bytes());
@@ -53,7 +53,7 @@ Bytes stored_form(const Device& device) {
 }
 
 /// Nothing if the file is empty or damaged.
-std::optional<Device> read_device(const Path& file) {
+std::optional<SimulatedDevice> read_device(const Path& file) {
   const Bytes bytes = read_file(file);
   uint64_t sum = 0;
   if (bytes.size() < sizeof sum) return std::nullopt;
@@ -61,7 +61,7 @@ std::optional<Device> read_device(const Path& file) {
   const ByteView body = ByteView(bytes).subspan(sizeof sum);
   if (checksum(body) != sum) return std::nullopt;
   const auto cached = unpack<CachedDevice>(body);
-  Device device(cached.device.view());
+  SimulatedDevice device(cached.device.view());
   std::optional<Model> former;
   for (const Blob& model : cached.former_models)
     former = former ? Model(model).with_former(*former) : Model(model);
@@ -129,7 +129,7 @@ std::string_view take_section(std::string_view& text, std::string_view heading) 
 
 /// Invariant: the device draws the circuit's own errors. The decomposed ones stand in for those only where
 /// they have been shown to be the same.
-Device compile_device(std::string_view description, const std::string& name) {
+SimulatedDevice compile_device(std::string_view description, const std::string& name) {
   const std::string_view exact_noise = take_section(description, "\n# Exact noise\n");
   const std::string_view whole_errors = take_section(description, "\n# Whole errors\n");
   if (whole_errors.empty()) throw Error("the Python package seamgrid is older than this program; update it");
@@ -139,14 +139,14 @@ Device compile_device(std::string_view description, const std::string& name) {
   const Model& model = compiled.model;
   try {
     const uint64_t unmatched = count_unmatched_errors(description, whole_errors);
-    if (exact_noise.empty() && unmatched == 0) return Device(compiled);
+    if (exact_noise.empty() && unmatched == 0) return SimulatedDevice(compiled);
     if (unmatched != 0 && !has_edges_for(description, whole_errors)) {
       throw Error(
           "Stim dropped detectors from a large error as it decomposed it, and no edges can correct those. "
           "Give "
           "the qubits of that error a little noise of their own");
     }
-    Device device(model, compile_noise(exact_noise.empty() ? whole_errors : exact_noise, model));
+    SimulatedDevice device(model, compile_noise(exact_noise.empty() ? whole_errors : exact_noise, model));
     device.facts = {.unmatched_errors = unmatched, .axes = compiled.axes};
     std::vector<std::string>& former_ids = device.facts.former_noise_ids;
     if (exact_noise.empty()) former_ids.push_back(noise_id(independent_noise(compiled)));
@@ -176,7 +176,7 @@ void add_circuits_facts(std::string_view circuit, SourceFacts& facts) {
 }
 
 /// The circuit's noise, with another error model for the decoder.
-Device mismatched_device(const StimFile& file, ByteView circuit) {
+SimulatedDevice mismatched_device(const StimFile& file, ByteView circuit) {
   const NoisyModel compiled =
       compile_without_noise(text_of(read_file(file.decoder_dem, kMaxDemBytes)), file.decoder_dem.native());
   const Model& model = compiled.model;
@@ -187,7 +187,7 @@ Device mismatched_device(const StimFile& file, ByteView circuit) {
                                           model.first_detector(model.source_length(), model.source_length()),
                                           model.observable_count());
     if (own != given) throw Error("it has {}, but {} has {}", own, file.decoder_dem.string(), given);
-    Device device(model, compile_noise(noise, model));
+    SimulatedDevice device(model, compile_noise(noise, model));
     device.facts = {.axes = compiled.axes};
     add_circuits_facts(text_of(circuit), device.facts);
     return device;
@@ -214,7 +214,7 @@ ModelCache::ModelCache(Path directory) : directory_(std::move(directory)) {
   directory_.clear();
 }
 
-std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
+std::shared_ptr<const SimulatedDevice> ModelCache::load(const ModelSource& source) {
   if (const auto* file = std::get_if<StimFile>(&source)) return from_file(*file);
   const auto& circuit = std::get<ModularCircuit>(source);
   const std::string name = fmt::format("the circuit of distance {}, p_bulk {} and p_seam {}",
@@ -238,7 +238,7 @@ std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
   return device;
 }
 
-std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
+std::vector<std::shared_ptr<const SimulatedDevice>> ModelCache::load_all(
     const std::vector<ModelSource>& sources, const std::function<void(size_t)>& on_progress) {
   // Sources that share a device go to one thread, so that no thread waits for another's.
   std::map<ModelSource, std::vector<size_t>> sharing;
@@ -251,7 +251,7 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
   for (auto group = sharing.rbegin(); group != sharing.rend(); ++group)
     largest_first.push_back(&group->second);
 
-  std::vector<std::shared_ptr<const Device>> devices(sources.size());
+  std::vector<std::shared_ptr<const SimulatedDevice>> devices(sources.size());
   std::mutex progress_mutex;
   size_t done = 0;
   const size_t threads = std::clamp<size_t>(usable_memory() / kBytesPerBuild, 1, usable_cores());
@@ -264,7 +264,7 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
   return devices;
 }
 
-std::shared_ptr<const Device> ModelCache::from_file(const StimFile& file) {
+std::shared_ptr<const SimulatedDevice> ModelCache::from_file(const StimFile& file) {
   // The file may be rewritten at any time, so its key and its device both come from this one reading.
   return once(fmt::format("{} {}{}{}", static_cast<int>(file.kind), file.path.native(), '\0',
                           file.decoder_dem.native()),
@@ -274,17 +274,17 @@ std::shared_ptr<const Device> ModelCache::from_file(const StimFile& file) {
                 if (file.kind == StimFile::Kind::kCircuit)
                   return from_stim({"--circuit=/dev/stdin"}, file.path, content);
                 return once(content_id(content), [&] {
-                  return share(Device(compile_noisy_model(text_of(content), file.path.native())));
+                  return share(SimulatedDevice(compile_noisy_model(text_of(content), file.path.native())));
                 });
               });
 }
 
-std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::string>& arguments,
-                                                    const std::string& name, ByteView content) {
+std::shared_ptr<const SimulatedDevice> ModelCache::from_stim(const std::vector<std::string>& arguments,
+                                                             const std::string& name, ByteView content) {
   const std::string key =
       content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
   const auto build = [&] {
-    Device device = compile_device(describe_device(arguments, name, content), name);
+    SimulatedDevice device = compile_device(describe_device(arguments, name, content), name);
     add_circuits_facts(text_of(content), device.facts);
     return device;
   };
@@ -302,7 +302,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
     } catch (const std::runtime_error& error) {
       spdlog::debug("the model cache can't be read: {}", error.what());
     }
-    Device device = build();
+    SimulatedDevice device = build();
     try {
       if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
       write_all(held, stored_form(device), file);
@@ -315,8 +315,8 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
   });
 }
 
-std::shared_ptr<const Device> ModelCache::once(const std::string& key,
-                                               const std::function<std::shared_ptr<const Device>()>& make) {
+std::shared_ptr<const SimulatedDevice> ModelCache::once(
+    const std::string& key, const std::function<std::shared_ptr<const SimulatedDevice>()>& make) {
   std::unique_lock all(entries_mutex_);
   Entry& entry = entries_[key];
   all.unlock();
@@ -325,9 +325,9 @@ std::shared_ptr<const Device> ModelCache::once(const std::string& key,
   return entry.device;
 }
 
-std::shared_ptr<const Device> ModelCache::share(Device device) {
+std::shared_ptr<const SimulatedDevice> ModelCache::share(SimulatedDevice device) {
   device.share_tables(tables_);
-  return std::make_shared<const Device>(std::move(device));
+  return std::make_shared<const SimulatedDevice>(std::move(device));
 }
 
 /// Names the versions of Stim, of the Python that runs it, and of the generator. The compiler and the stored

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/file.h"
-#include "noise/device.h"
+#include "noise/simulated_device.h"
 #include "sweep/devices/model_source.h"
 
 namespace seamgrid {
@@ -25,10 +25,10 @@ class ModelCache {
 
   /// A device that allows the source's shot length. Sources that differ only in that length share one.
   /// A file is read only once, however many sources name it.
-  std::shared_ptr<const Device> load(const ModelSource& source);
+  std::shared_ptr<const SimulatedDevice> load(const ModelSource& source);
   /// The same for many sources, on as many cores as memory allows. `on_progress` gets the number done.
-  std::vector<std::shared_ptr<const Device>> load_all(const std::vector<ModelSource>& sources,
-                                                      const std::function<void(size_t)>& on_progress = {});
+  std::vector<std::shared_ptr<const SimulatedDevice>> load_all(
+      const std::vector<ModelSource>& sources, const std::function<void(size_t)>& on_progress = {});
 
   /// The version of Stim that made the models, or "" if none needed it.
   const std::string& stim_version() const { return stim_version_; }
@@ -36,16 +36,16 @@ class ModelCache {
  private:
   struct Entry {
     std::mutex mutex;
-    std::shared_ptr<const Device> device;
+    std::shared_ptr<const SimulatedDevice> device;
   };
 
-  std::shared_ptr<const Device> from_file(const StimFile& file);
+  std::shared_ptr<const SimulatedDevice> from_file(const StimFile& file);
   /// The device that `seamgrid.circuits` describes, given these arguments and `content` as its input.
-  std::shared_ptr<const Device> from_stim(const std::vector<std::string>& arguments, const std::string& name,
-                                          ByteView content = {});
-  std::shared_ptr<const Device> once(const std::string& key,
-                                     const std::function<std::shared_ptr<const Device>()>& make);
-  std::shared_ptr<const Device> share(Device device);
+  std::shared_ptr<const SimulatedDevice> from_stim(const std::vector<std::string>& arguments,
+                                                   const std::string& name, ByteView content = {});
+  std::shared_ptr<const SimulatedDevice> once(
+      const std::string& key, const std::function<std::shared_ptr<const SimulatedDevice>()>& make);
+  std::shared_ptr<const SimulatedDevice> share(SimulatedDevice device);
   const std::string& toolchain();
 
   Path directory_;  ///< Empty if it can't be written.

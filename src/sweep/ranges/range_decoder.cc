@@ -48,7 +48,7 @@ bool RangeDecoder::has_postselected(std::span<const uint64_t> mistakes) const {
 void RangeDecoder::draw(ShotRange range) {
   const Round length = source_.shot_length;
   const Extent extent{source_.start_of(range.first), static_cast<uint32_t>(range.shots * length), length};
-  generator_.generate(*source_.device, source_.key, extent, sample_);
+  sampler_.generate(*source_.device, source_.key, extent, sample_);
 }
 
 bool RangeDecoder::find_mistakes(uint64_t shot_in_sample, std::span<uint64_t> predicted) const {
@@ -123,7 +123,7 @@ void RangeDecoder::decode_by_rivals(ShotRange drawn, RangeOutcome& outcome) {
 
 Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uint64_t random,
                                                 const std::function<bool()>& gives_up) {
-  const Device& device = *source_.device;
+  const SimulatedDevice& device = *source_.device;
   const Model& model = device.model;
   const Round length = source_.shot_length;
   const Scaled picked(random, outcome.range.shots);

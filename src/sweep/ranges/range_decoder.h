@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "decode/shot_decoder.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "sweep/check/shot_gaps.h"
 #include "sweep/workload.h"
 
@@ -12,7 +12,7 @@ namespace seamgrid {
 
 /// The shots of one point of one run, numbered from 0. Each depends on nothing but these and its number.
 struct ShotSource {
-  std::shared_ptr<const Device> device;
+  std::shared_ptr<const SimulatedDevice> device;
   Rule rule = kDefaultRule;
   Round shot_length = 1;
   NoiseKey key;
@@ -78,7 +78,7 @@ class RangeDecoder {
   const size_t words_;
   const size_t together_;               ///< Shots that are drawn and decoded at once.
   std::vector<Bytes> is_postselected_;  ///< By round and detector, up to the last that is.
-  Generator generator_;
+  NoiseSampler sampler_;
   Sample sample_;
   std::vector<uint64_t> predicted_;
   std::optional<GapDecoder> gap_decoder_;

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kLong = std::chrono::minutes(5);
 
 ShotSource source_of(const std::string& dem, std::optional<Round> length = std::nullopt) {
-  auto device = std::make_shared<const Device>(compile_noisy_model(dem, "test"));
+  auto device = std::make_shared<const SimulatedDevice>(compile_noisy_model(dem, "test"));
   return {device, Rule::kCorrelated, length.value_or(device->model.source_length()), NoiseKey("test")};
 }
 
@@ -29,8 +29,8 @@ std::vector<uint64_t> failed_shots(const ShotSource& source, uint64_t shots) {
   std::vector<uint64_t> failed;
   Sample sample;
   for (uint64_t shot = 0; shot < shots; ++shot) {
-    Generator().generate(*source.device, source.key,
-                         {source.start_of(shot), static_cast<uint32_t>(length), length}, sample);
+    NoiseSampler().generate(*source.device, source.key,
+                            {source.start_of(shot), static_cast<uint32_t>(length), length}, sample);
     const RoundLists edges = *reference_shot(model, source.rule, length, sample.defects);
     bool is_wrong = false;
     for (size_t word = 0; word < words; ++word) {

@@ -17,18 +17,18 @@ SampleShape shape_of(const Model& model, Round length) {
   return {model.first_detector(length, length), model.observable_count()};
 }
 
-Bytes packed_shot(const Device& device, Round length, const FailedShot& failed) {
+Bytes packed_shot(const SimulatedDevice& device, Round length, const FailedShot& failed) {
   const Model& model = device.model;
   const Position& shot = failed.start;
   const SampleShape shape = shape_of(model, length);
   const size_t words = observable_words(model);
   Bytes bits(shape.bytes());
   const auto toggle = [&](uint64_t bit) { bits[bit / 8] ^= 1U << (bit % 8); };
-  Generator generator;
+  NoiseSampler sampler;
   Sample sample;
   for (Round first = 0; first < length; first += sample.defects.rounds()) {
     const auto rounds = static_cast<uint32_t>(std::min<Round>(length - first, kMaxBatchRounds));
-    generator.generate(device, failed.key, {{shot.round + first, shot.shot, first}, rounds, length}, sample);
+    sampler.generate(device, failed.key, {{shot.round + first, shot.shot, first}, rounds, length}, sample);
     for (size_t round = 0; round < rounds; ++round) {
       const uint64_t first_detector = model.first_detector(first + round, length);
       for (const DetectorIndex defect : sample.defects[round]) toggle(first_detector + defect);
@@ -65,8 +65,8 @@ void FailedShotsFile::trim(const Path& path) {
   if (fs::file_size(path) > bytes) fs::resize_file(path, bytes);
 }
 
-void FailedShotsFile::append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
-                             std::span<const FailedShot> failed) {
+void FailedShotsFile::append(const Path& path, SampleFormat format, const SimulatedDevice& device,
+                             Round shot_length, std::span<const FailedShot> failed) {
   make_directories(path.parent_path());
   trim(path);
   try {

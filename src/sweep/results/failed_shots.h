@@ -1,6 +1,6 @@
 #pragma once
 
-#include "noise/generator.h"
+#include "noise/sampler.h"
 #include "rounds/samples/format.h"
 
 namespace seamgrid {
@@ -30,7 +30,7 @@ struct FailedShotsFile {
   /// Cuts off the rest. If the file has less, it warns once.
   void trim(const Path& path);
   /// Draws the shots again and adds them durably, each with its true observables appended: all, or none.
-  void append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
+  void append(const Path& path, SampleFormat format, const SimulatedDevice& device, Round shot_length,
               std::span<const FailedShot> failed);
 };
 

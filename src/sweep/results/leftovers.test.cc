@@ -85,7 +85,7 @@ TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreReported) {
 }
 
 TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreFoundAgain) {
-  const auto noisy = std::make_shared<const Device>(
+  const auto noisy = std::make_shared<const SimulatedDevice>(
       compile_noisy_model("error(0.3) D0 L0\nerror(0.3) D0 D1\nerror(0.3) D1 D2\nerror(0.3) D2", "noisy"));
   entries = {{{}, noisy, noisy->model.source_length(), point_of({}, *noisy, "m")}};
   const OpenRun run{{.tag = "killed"}, kGeneratorVersion, {.per_point = 1000}};
@@ -115,7 +115,7 @@ TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreFoundAgain) {
 }
 
 TEST_F(KilledRun, FailedShotsAreFoundAgainAcrossSealsByTheNextRunWithTheirPoint) {
-  const auto noisy = std::make_shared<const Device>(compile_noisy_model(
+  const auto noisy = std::make_shared<const SimulatedDevice>(compile_noisy_model(
       "repeat 9 {\nerror(0.1) D0 L0\nerror(0.2) D0\ndetector(0) D0\nshift_detectors(1) 1\n}", "noisy"));
   const Round length = noisy->model.source_length();
   ASSERT_GT(length, 1);

@@ -110,7 +110,7 @@ std::string strong_id_of(std::string_view experiment, const nlohmann::json& meta
   return content_id(bytes_of(identity.dump()));
 }
 
-SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
+SweepPoint point_of(const StreamEntry& entry, const SimulatedDevice& device, const std::string& model_id) {
   const Model& model = device.model;
   SweepPoint point = point_on(entry, {device.noise_id, model_id, model.windowing(), model.source_length()},
                               model.observable_count());
@@ -119,7 +119,7 @@ SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::s
 }
 
 // Every model goes with every noise. A pair that no release had gives an id that no results have.
-std::vector<DeviceName> all_names_of(const Device& device, const std::string& model_id) {
+std::vector<DeviceName> all_names_of(const SimulatedDevice& device, const std::string& model_id) {
   std::vector<DeviceName> names;
   const auto add = [&](const Model& model, const std::string& id) {
     names.push_back({device.noise_id, id, model.windowing(), model.source_length()});

@@ -53,7 +53,7 @@ std::string strong_id_of(std::string_view experiment, const nlohmann::json& meta
 
 /// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`
 /// under the `deciding_version`.
-SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id);
+SweepPoint point_of(const StreamEntry& entry, const SimulatedDevice& device, const std::string& model_id);
 
 /// All that a point's id and labels take from its device.
 struct DeviceName {
@@ -64,7 +64,7 @@ struct DeviceName {
 };
 
 /// Those that any release may have given it, the newest first. `model_id` is that of its present model.
-std::vector<DeviceName> all_names_of(const Device& device, const std::string& model_id);
+std::vector<DeviceName> all_names_of(const SimulatedDevice& device, const std::string& model_id);
 
 /// For `SweepPoint::former_ids` of a file's point.
 std::vector<std::string> former_ids_of(const SweepPoint& point, const StreamEntry& entry,

@@ -22,8 +22,8 @@ void Replay::write(const Path& path) const {
 
 ShotSource Replay::source(const NoiseKey& key) const {
   if (!has_rule(kRuleVersion, rule) || shot_length == kEndless) throw Error("a replay is malformed");
-  return {std::make_shared<const Device>(Device::checked(device.view(), {shot_length})), rule, shot_length,
-          key};
+  return {std::make_shared<const SimulatedDevice>(SimulatedDevice::checked(device.view(), {shot_length})),
+          rule, shot_length, key};
 }
 
 }  // namespace seamgrid

@@ -24,7 +24,7 @@ constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 /// A window that waits because its stream lags looks this often whether that is still so.
 constexpr Duration kLagPoll = 2 * BatchSchedule::kLinger;
 
-Round rounds_with(double defects, const Device& device) {
+Round rounds_with(double defects, const SimulatedDevice& device) {
   return std::clamp<Round>(defects / std::max(device.peak_defects, 1.0), 1, kLargestBatchRounds);
 }
 

@@ -115,7 +115,7 @@ TEST(BatchSchedule, SendsALargeWindowInEvenParts) {
   for (const bool low_latency : {false, true}) {
     StreamPlan plan = small_plan(10, 100);
     plan.entry.low_latency = low_latency;
-    const auto noisy = std::make_shared<Device>(*plan.device);
+    const auto noisy = std::make_shared<SimulatedDevice>(*plan.device);
     noisy->peak_defects = low_latency ? 2000 : 8000;
     plan.device = noisy;
     std::vector<Round> ends;
@@ -126,7 +126,7 @@ TEST(BatchSchedule, SendsALargeWindowInEvenParts) {
 
 TEST(BatchSchedule, EndsASlowLargeWindowWithAShortPart) {
   StreamPlan plan = small_plan(20, 20);
-  const auto noisy = std::make_shared<Device>(*plan.device);
+  const auto noisy = std::make_shared<SimulatedDevice>(*plan.device);
   noisy->peak_defects = 4000;
   plan.device = noisy;
   std::vector<Round> ends;

@@ -132,7 +132,7 @@ StreamPlan small_plan(Round shot_length, std::optional<double> rate, const Latti
   NoisyModel noisy = compile_noisy_model(surface_code_dem(lattice), "test");
   noisy.model = noisy.model.with_windowing({.core = 20, .buffer = 3});
   return {.entry = {.rate = rate},
-          .device = std::make_shared<Device>(noisy),
+          .device = std::make_shared<SimulatedDevice>(noisy),
           .shot_length = shot_length,
           .key = NoiseKey("test")};
 }

@@ -168,10 +168,10 @@ void Feeder::make_next(uint64_t plan_number) try {
 }
 
 Feeder::Made Feeder::make(const Extent& extent, Time due, Time now) const {
-  thread_local Generator generator;
+  thread_local NoiseSampler sampler;
   thread_local Sample sample;
   thread_local Bytes code;
-  generator.generate(*plan_.device, plan_.key, extent, sample);
+  sampler.generate(*plan_.device, plan_.key, extent, sample);
   code.clear();
   encode_rounds(sample.defects, code);
   return {{extent, Blob(code)},

@@ -33,7 +33,7 @@ std::vector<uint64_t> failed_shots(const StreamPlan& plan) {
   std::vector<uint64_t> failed;
   for (uint64_t shot = 0; shot < *plan.entry.stop_rules.max_shots; ++shot) {
     Sample sample;
-    Generator().generate(*plan.device, plan.key, {{shot * length, shot, 0}, length, length}, sample);
+    NoiseSampler().generate(*plan.device, plan.key, {{shot * length, shot, 0}, length, length}, sample);
     std::array<uint64_t, 1> mistake{};
     for (const uint64_t flipped : sample.observables) mistake[0] ^= flipped;
     flip_observables(model, length, 0, *reference_shot(model, kDefaultRule, length, sample.defects), mistake);
@@ -125,7 +125,7 @@ TEST(Run, IrregularModelsPassEveryCheck) {
   std::vector<NamedPlan> plans;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     StreamPlan plan = plan_of_shots(0, 20);
-    plan.device = std::make_shared<Device>(compile_noisy_model(random_graph_dem(seed), "test"));
+    plan.device = std::make_shared<SimulatedDevice>(compile_noisy_model(random_graph_dem(seed), "test"));
     plan.shot_length = plan.device->model.source_length();
     plans.push_back({{"", std::to_string(seed)}, plan});
   }

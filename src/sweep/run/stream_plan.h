@@ -5,7 +5,7 @@
 #include <cmath>
 #include <memory>
 
-#include "noise/device.h"
+#include "noise/simulated_device.h"
 #include "sweep/check/shot_gaps.h"
 #include "sweep/run/round_clock.h"
 
@@ -21,7 +21,7 @@ struct PointCounts {
 /// All that is fixed about one stream of a run.
 struct StreamPlan {
   StreamEntry entry;  ///< Its `max_shots` is this stream's share of the point's.
-  std::shared_ptr<const Device> device;
+  std::shared_ptr<const SimulatedDevice> device;
   Round shot_length = kEndless;
   NoiseKey key;
   std::shared_ptr<PointCounts> point = std::make_shared<PointCounts>();

@@ -36,7 +36,7 @@ void check_shot_size(const Model& model, Round shot_length) {
   }
 }
 
-FaultSpace::FaultSpace(const Device& device_, Round shot_length, Rule rule)
+FaultSpace::FaultSpace(const SimulatedDevice& device_, Round shot_length, Rule rule)
     : device(device_), is_guided(rule != Rule::kPlain), tables(device.noise.begin(), device.noise.end()) {
   check_shot_size(device.model, shot_length);
   const uint64_t detectors = device.model.first_detector(shot_length, shot_length);

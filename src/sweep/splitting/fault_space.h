@@ -1,7 +1,7 @@
 #pragma once
 
 #include "decode/rule.h"
-#include "noise/device.h"
+#include "noise/simulated_device.h"
 #include "sweep/splitting/mechanisms.h"
 
 namespace seamgrid::splitting {
@@ -22,7 +22,7 @@ void check_shot_size(const Model& model, Round shot_length);
 /// The faults that shots of one length can have.
 struct FaultSpace {
   /// `device` must outlive it.
-  FaultSpace(const Device& device, Round shot_length, Rule rule);
+  FaultSpace(const SimulatedDevice& device, Round shot_length, Rule rule);
 
   uint32_t rounds() const { return table_of.size(); }
   const Mechanisms& of_round(uint32_t round) const { return tables[table_of[round]]; }
@@ -33,9 +33,9 @@ struct FaultSpace {
     return {from, first_detector[round + (edge.far == Far::kNextRound)] + edge.to};
   }
 
-  const Device& device;
+  const SimulatedDevice& device;
   const bool is_guided;                  ///< Whether the rule uses heralds and correlations.
-  std::vector<Mechanisms> tables;        ///< As in `Device::noise`.
+  std::vector<Mechanisms> tables;        ///< As in `SimulatedDevice::noise`.
   std::vector<uint32_t> table_of;        ///< By round.
   std::vector<uint32_t> first_detector;  ///< By round, and last the total.
   /// By table and mechanism: whether it fires a herald that the rule uses.

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "noise/bitmap.h"
-#include "noise/generator.h"
+#include "noise/sampler.h"
 
 namespace seamgrid::splitting {
 namespace {

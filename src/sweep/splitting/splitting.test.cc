@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kHang = std::chrono::minutes(5);
 
 ShotSource source_of(const std::string& dem, Rule rule = kDefaultRule) {
-  auto device = std::make_shared<const Device>(compile_noisy_model(dem, "test"));
+  auto device = std::make_shared<const SimulatedDevice>(compile_noisy_model(dem, "test"));
   return {device, rule, device->model.source_length(), NoiseKey("test")};
 }
 

@@ -1,0 +1,379 @@
+#include "job/streams/run_share.h"
+
+#include <spdlog/spdlog.h>
+
+#include "job/placement/takeover_policy.h"
+#include "job/policy.h"
+#include "job/streams/stagger.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kTick = std::chrono::milliseconds(50);
+constexpr Duration kHurriedTick = std::chrono::microseconds(500);
+/// A stream that is doing well is tended more seldom, the more there are.
+constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
+constexpr Duration kLongestRest = std::chrono::milliseconds(500);
+
+double client_load(const StreamPlan& plan, const StreamRecord& stream) {
+  constexpr double kWithoutAClock = 0.1;
+  if (!plan.entry.rate) return kWithoutAClock;
+  return BatchSchedule(plan, Time(), std::nullopt).client_load(stream.replicas.size(), /*has_tls=*/true);
+}
+
+}  // namespace
+
+RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices,
+                   Client& client, SharedThreads& threads)
+    : run_(std::move(run)),
+      devices_(std::move(devices)),
+      client_(client),
+      workers_(threads.streams),
+      sampler_(
+          {},
+          [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
+            return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
+          },
+          &threads.reference),
+      chores_(&threads.streams.blocking),
+      ticker_(&threads.ticks) {
+  for (const PlannedRun::Point& point : run_->points) {
+    PointCounts& counts = *errors_.emplace_back(std::make_shared<PointCounts>());
+    counts.errors = counts.earlier_errors = point.earlier.errors;
+    checkers_points_.push_back(std::make_shared<PointCounts>());
+  }
+  for (const NamedPlan& stream : run_->streams) {
+    std::shared_ptr<GapThreads>& workers = gap_workers_[stream.name.user];
+    if (stream.plan.entry.gaps) workers = threads.gaps.of(stream.name.user);
+    budgets_[stream.name.user] = &threads.streams_cores.of(stream.name.user);
+  }
+  stream_counts_.resize(run_->points.size());
+  for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];
+  has_max_errors_ = std::ranges::any_of(run_->plan.entries, [](const JobPlan::Entry& each) {
+    return each.entry.stop_rules.max_errors.has_value();
+  });
+  error_shares_.assign(run_->points.size(), ErrorShare(Clock::now()));
+  ticker_.post([this] { tick(); });
+}
+
+RunShare::~RunShare() {
+  is_ending_ = true;
+  ticker_.stop();
+  chores_.stop();
+  sampler_.finish(Duration::zero());
+  streams_.clear();
+}
+
+void RunShare::start(Time time) {
+  std::unique_lock lock(mutex_);
+  const std::optional<double>& seconds = run_->plan.seconds;
+  const auto before = std::exchange(
+      clock_,
+      JobStream::RunClock{time, seconds ? std::optional(time + from_seconds(*seconds)) : std::nullopt});
+  lock.unlock();
+  if (before && before->start != time) let_go();
+}
+
+void RunShare::let_go() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, held] : streams_) {
+    held->is_leaving = true;
+    rests_.set(index, Time());
+  }
+}
+
+void RunShare::on_progress(const JobProgress& progress) {
+  const std::lock_guard lock(mutex_);
+  for (size_t i = 0; i < std::min(errors_.size(), progress.points.size()); ++i) {
+    errors_[i]->errors =
+        std::max(errors_[i]->errors.load(), run_->points[i].earlier.errors + progress.points[i].errors);
+  }
+  if (progress.led_seconds <= last_word_.led_seconds &&
+      progress.server_cpu_seconds <= last_word_.server_cpu_seconds)
+    return;
+  last_word_.merge({.server_cpu_seconds = progress.server_cpu_seconds, .led_seconds = progress.led_seconds});
+  heard_at_ = Clock::now();
+  for (ErrorShare& share : error_shares_) share.on_word(heard_at_);
+}
+
+bool RunShare::lacks_counts(Time now) const {
+  const std::lock_guard lock(mutex_);
+  return clock_ && now > std::max(heard_at_, clock_->start) + 2 * JobPolicy::kCountEvery &&
+         std::ranges::any_of(streams_,
+                             [](const auto& each) { return each.second->stream.errors_left().has_value(); });
+}
+
+void RunShare::set_leeways(Time now) {
+  if (!has_max_errors_) return;
+  std::map<uint32_t, size_t> here;
+  for (const auto& [index, held] : streams_) ++here[run_->places[index].point];
+  for (const auto& [index, held] : streams_) {
+    const uint32_t point = run_->places[index].point;
+    const std::optional<uint64_t> left = held->stream.errors_left();
+    held->leeway.reset();
+    if (!left) continue;
+    ErrorShare& share = error_shares_[point];
+    // The lead has no counts to tell before the start.
+    if (!clock_ || now < clock_->start) share.on_word(now);
+    share.on_errors(checkers_points_[point]->errors, now);
+    held->leeway = share.leeway(*left, here[point], stream_counts_[point], now);
+  }
+}
+
+void RunShare::count_own_errors(uint32_t index, uint64_t errors) {
+  uint64_t& known = streams_errors_[index];
+  if (errors <= known) return;
+  const uint32_t point = run_->places[index].point;
+  const uint64_t own = points_errors_[point] += errors - std::exchange(known, errors);
+  errors_[point]->errors = std::max(errors_[point]->errors.load(), run_->points[point].earlier.errors + own);
+}
+
+void RunShare::serve(NodeId generator, std::function<void()> on_news) {
+  const std::lock_guard lock(mutex_);
+  generator_ = generator;
+  on_news_ = std::move(on_news);
+}
+
+StreamPlan RunShare::plan_of(uint32_t index) const {
+  const auto [point, device] = run_->places.at(index);
+  StreamPlan plan = run_->streams[index].plan;
+  plan.device = (*devices_)[device];
+  plan.point = errors_[point];
+  plan.resumable = true;
+  return plan;
+}
+
+void RunShare::prepare(const StreamRecord& stream) {
+  chores_.post([this, stream] {
+    const uint32_t index = stream.job_stream;
+    const StreamPlan plan = plan_of(index);
+    try {
+      if (plan.entry.gaps) {
+        checkers_points_[run_->places[index].point]->gap_graph.kept(
+            plan.device->model, plan.entry.rule, plan.shot_length,
+            &gap_workers_.at(run_->streams[index].name.user)->room);
+      }
+    } catch (const std::exception& error) {
+      return spdlog::warn("can't prepare for {}: {}", stream.name, error.what());
+    }
+    for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime;
+         !client_.approach(stream, client_load(plan, stream));) {
+      if (is_ending_ || Clock::now() > end) return;
+      std::this_thread::sleep_for(TakeoverPolicy::kTick);
+    }
+    const std::lock_guard lock(mutex_);
+    untold_.prepared.insert(index);
+    on_news_();
+  });
+}
+
+void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
+  const uint32_t index = stream.job_stream;
+  StreamPlan plan = plan_of(index);
+  const std::lock_guard lock(mutex_);
+  SG_CHECK(!streams_.contains(index));
+  const Duration timeout = bid_timeouts_[index] = TakeoverPolicy::kBidTimeout.after(bid_timeouts_[index]);
+  std::optional<Blob> baton;
+  if (auto passed = std::exchange(passed_, std::nullopt); passed && passed->first == index && last_progress)
+    baton = std::move(passed->second);
+  JobStream::Origin origin{.generator = generator_,
+                           .awaits_baton = !last_progress || baton,
+                           .is_takeover = last_progress.has_value()};
+  if (clock_) origin.vacant_since = std::max(last_progress.value_or(Clock::now()), clock_->start);
+  const auto open = [this, stream, timeout, waits = origin.awaits_baton, load = client_load(plan, stream),
+                     model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
+                        std::function<void()> on_readable,
+                        const std::function<void(Round)>& on_acknowledged) {
+    if (is_ending_) throw Error("its run has ended");
+    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits, load);
+  };
+  const std::string& user = run_->streams[index].name.user;
+  streams_[index] =
+      std::make_shared<Held>(stream.name, std::move(plan), checkers_points_[run_->places[index].point],
+                             origin, open, workers_, gap_workers_.at(user).get(), budgets_.at(user));
+  streams_[index]->id = stream.id;
+  streams_[index]->baton = std::move(baton);
+  set_leeways(Clock::now());
+  spells_[index] = {};
+  set_moving(index);
+}
+
+void RunShare::pass(uint32_t stream, Blob baton) {
+  const std::lock_guard lock(mutex_);
+  if (!streams_.contains(stream)) return void(passed_.emplace(stream, std::move(baton)));
+  streams_.at(stream)->baton = std::move(baton);
+  set_moving(stream);
+}
+
+void RunShare::release(uint32_t stream) {
+  const std::lock_guard lock(mutex_);
+  if (!streams_.contains(stream)) return;
+  streams_.at(stream)->is_released = true;
+  set_moving(stream);
+}
+
+Share::Look RunShare::look() {
+  const Time now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  Look look = std::exchange(untold_, {});
+  look.spells = spells_;
+  for (const auto& [index, trouble] : troubles_) {
+    if (now < trouble.until) look.resting.insert(index);
+  }
+  return look;
+}
+
+double RunShare::least_age(uint32_t stream, Round cursor) const {
+  const StreamPlan& plan = run_->streams.at(stream).plan;
+  const std::optional<RoundClock> clock = plan.clock(Time());
+  // A stream that stops may finish its shot ahead of its clock.
+  const Round margin = plan.shot_length == kEndless ? 2 : plan.shot_length + 1;
+  if (!clock || cursor < margin) return 0;
+  return to_seconds(clock->due(cursor - margin) - Time());
+}
+
+std::map<uint32_t, std::string> RunShare::failures() const {
+  const std::lock_guard lock(mutex_);
+  std::map<uint32_t, std::string> reasons;
+  for (const auto& [index, trouble] : troubles_) {
+    if (trouble.in_a_row >= JobPolicy::kMostTroubles && trouble.is_recent()) reasons[index] = trouble.reason;
+  }
+  return reasons;
+}
+
+std::set<StreamId> RunShare::lost_streams() const {
+  const std::lock_guard lock(mutex_);
+  return lost_;
+}
+
+std::map<std::string, std::string> RunShare::lacks_of_room() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::string> reasons;
+  for (const auto& [user, lack] : lacks_of_room_) {
+    if (Clock::now() < lack.first + JobPolicy::kTellLackOfRoomFor) reasons[user] = lack.second;
+  }
+  return reasons;
+}
+
+uint32_t RunShare::open_streams() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(streams_, [](const auto& each) { return each.second->stream.is_open(); });
+}
+
+StreamsPace RunShare::take_pace() {
+  const std::lock_guard lock(mutex_);
+  return {pace_.backlog, std::exchange(pace_.lag, {})};
+}
+
+void RunShare::tick() {
+  std::unique_lock lock(mutex_);
+  const Time now = Clock::now();
+  set_leeways(now);
+  std::vector<std::pair<uint32_t, std::shared_ptr<Held>>> due;
+  while (const std::optional<size_t> index = rests_.pop(now)) due.emplace_back(*index, streams_.at(*index));
+  lock.unlock();
+  for (const auto& [index, held] : due) tend(index, held);
+  ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
+}
+
+void RunShare::set_moving(uint32_t index) {
+  moving_.insert(index);
+  if (!std::exchange(is_hurrying_, true)) ticker_.post([this] { hurry(); });
+}
+
+void RunShare::hurry() {
+  std::unique_lock lock(mutex_);
+  std::map<uint32_t, std::shared_ptr<Held>> moving;
+  for (const uint32_t index : moving_) moving[index] = streams_.at(index);
+  is_hurrying_ = !moving.empty();
+  lock.unlock();
+  for (const auto& [index, held] : moving) tend(index, held);
+  if (!moving.empty()) ticker_.post_at(Clock::now() + kHurriedTick, [this] { hurry(); });
+}
+
+void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
+  const std::lock_guard tending(held->tending);
+  JobStream& stream = held->stream;
+  std::unique_lock lock(mutex_);
+  if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
+  std::optional<JobStream::RunClock> clock = clock_;
+  if (clock && run_->streams[index].plan.entry.rate)
+    clock = clock->staggered(stagger_of(index, run_->streams.size()));
+  const auto [leeway, is_released, is_leaving] =
+      std::tuple(held->leeway, std::exchange(held->is_released, false), held->is_leaving);
+  if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
+  moving_.erase(index);
+  const size_t streams = streams_.size();
+  lock.unlock();
+
+  if (is_released) stream.release(Clock::now());
+  if (is_leaving) {
+    stream.drop();
+  } else if (stream.tick(Clock::now(), clock, leeway)) {
+    sampler_.add(stream.checker());
+  }
+  const bool counts = stream.has_started() && run_->streams[index].plan.awaits_errors();
+  const uint64_t errors = counts ? stream.checker().deliveries().tally.errors : 0;
+  Blob spare = spare_baton(*held, streams);
+
+  lock.lock();
+  if (spare.size() != 0) untold_.spare_batons[index] = std::move(spare);
+  if (counts) count_own_errors(index, errors);
+  if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
+  const StreamsPace pace = stream.is_over() ? StreamsPace{} : stream.take_pace();
+  pace_.backlog += pace.backlog - std::exchange(held->backlog, pace.backlog);
+  pace_.lag = std::max(pace_.lag, pace.lag);
+  if (stream.is_over()) return on_over(index, held);
+  if (stream.is_moving()) set_moving(index);
+  const Time now = Clock::now();
+  const Duration longest_rest = std::min(kRestPerStream * int64_t(streams), kLongestRest);
+  rests_.set(index, held->is_leaving ? now : stream.rests_until(now, longest_rest));
+  const Spell spell = stream.spell(now);
+  const Spell before = std::exchange(spells_.at(index), spell);
+  if (spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
+}
+
+Blob RunShare::spare_baton(Held& held, size_t streams) {
+  const Duration period =
+      std::max(TakeoverPolicy::kBatonEvery, TakeoverPolicy::kRestPerBaton * int64_t(streams));
+  const Time now = Clock::now();
+  if (period >= TakeoverPolicy::kCursorAge || now < held.spared_at + period || !held.stream.has_started())
+    return {};
+  const Round delivered = held.stream.checker().deliveries().position.round;
+  if (std::exchange(held.spared_round, delivered) == delivered) return {};
+  held.spared_at = now;
+  return held.stream.spare_baton();
+}
+
+void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
+  const JobStream& stream = held->stream;
+  if (stream.own_baton()) {
+    untold_.batons[index] = *stream.own_baton();
+    on_news_();
+  }
+  if (!stream.trouble().empty()) {
+    Trouble& trouble = troubles_[index];
+    if (!trouble.is_recent()) trouble = {};
+    const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
+    trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
+  }
+  if (!stream.lack_of_room().empty())
+    lacks_of_room_[run_->streams[index].name.user] = {Clock::now(), stream.lack_of_room()};
+  if (stream.is_lost()) {
+    lost_.insert(held->id);
+    troubles_[index] = {.until = Clock::now() + JobPolicy::kLeaveAfterTrouble.first};
+  }
+  streams_.erase(index);
+  spells_.erase(index);
+  rests_.set(index, Time::max());
+  moving_.erase(index);
+  if (!stream.has_started()) return;
+  bid_timeouts_.erase(index);
+  chores_.post([this, held] {
+    const std::lock_guard tending(held->tending);
+    held->stream.drop();
+    sampler_.remove({held, &held->stream.checker()});
+  });
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,122 @@
+#pragma once
+
+#include "job/files/run_devices.h"
+#include "job/policy.h"
+#include "job/streams/job_stream.h"
+#include "job/streams/share.h"
+#include "job/streams/shared_threads.h"
+#include "runtime/alarms.h"
+#include "sweep/check/reference_sampler.h"
+
+namespace seamgrid {
+
+/// The real `Share`. For any threads. Destroying it may block.
+class RunShare final : public Share {
+ public:
+  /// `client` and `threads` must outlive this.
+  RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices, Client& client,
+           SharedThreads& threads);
+  ~RunShare() override;
+
+  void serve(NodeId generator, std::function<void()> on_news) override;
+  void prepare(const StreamRecord& stream) override;
+  void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
+  void pass(uint32_t stream, Blob baton) override;
+  void release(uint32_t stream) override;
+  Look look() override;
+
+  void start(Time time) override;
+  void let_go() override;
+  void on_progress(const JobProgress& progress) override;
+  bool lacks_counts(Time now) const override;
+  double least_age(uint32_t stream, Round cursor) const override;
+  std::map<uint32_t, std::string> failures() const override;
+  std::set<StreamId> lost_streams() const override;
+  std::map<std::string, std::string> lacks_of_room() const override;
+  uint32_t open_streams() const override;
+  StreamsPace take_pace() override;
+
+ private:
+  struct Trouble {
+    std::string reason;
+    uint32_t in_a_row = 0;
+    Duration rest{};
+    Time until;
+
+    bool is_recent() const { return Clock::now() < until + JobPolicy::kTroubleMemory; }
+  };
+
+  struct Held {
+    template <class... Args>
+    explicit Held(Args&&... args) : stream(std::forward<Args>(args)...) {}
+
+    std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
+    JobStream stream;
+    Time spared_at;  ///< `tending` guards it too, like the next.
+    Round spared_round = 0;
+    // The share's lock guards these.
+    StreamId id = 0;
+    Round backlog = 0;
+    std::optional<Leeway> leeway;
+    std::optional<Blob> baton;  ///< For `stream`, like the next two.
+    bool is_released = false;
+    bool is_leaving = false;
+  };
+
+  StreamPlan plan_of(uint32_t index) const;
+  void tick();
+  /// Tends the streams that are moving, for as long as there are any.
+  void hurry();
+  void tend(uint32_t index, const std::shared_ptr<Held>& held);
+  /// Empty unless one is due. `streams` is how many it has.
+  static Blob spare_baton(Held& held, size_t streams);
+  // These need the lock.
+  void set_moving(uint32_t index);
+  /// Of the streams whose points have a `max_errors` to meet.
+  void set_leeways(Time now);
+  void count_own_errors(uint32_t index, uint64_t errors);
+  void on_over(uint32_t index, const std::shared_ptr<Held>& held);
+
+  const std::shared_ptr<const PlannedRun> run_;
+  const std::shared_ptr<const RunDevices> devices_;
+  Client& client_;
+  // By point. See `JobStream`.
+  std::vector<std::shared_ptr<PointCounts>> errors_;
+  std::vector<std::shared_ptr<PointCounts>> checkers_points_;
+  std::vector<size_t> stream_counts_;
+  bool has_max_errors_ = false;  ///< In any stream's plan.
+  RunWorkers& workers_;
+  std::map<std::string, std::shared_ptr<GapThreads>> gap_workers_;  ///< By user. Null for one without gaps.
+  std::map<std::string, CoreBudget*> budgets_;                      ///< By user.
+  std::atomic<bool> is_ending_ = false;
+
+  mutable std::mutex mutex_;  ///< Guards all down to `is_hurrying_`.
+  NodeId generator_ = 0;
+  std::function<void()> on_news_;
+  /// What its own streams have counted, by stream and by point. It stops them if no lead tells of more.
+  std::map<uint32_t, uint64_t> streams_errors_;
+  std::map<uint32_t, uint64_t> points_errors_;
+  std::vector<ErrorShare> error_shares_;  ///< By point.
+  JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
+  Time heard_at_;
+  StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
+  std::optional<JobStream::RunClock> clock_;
+  std::map<uint32_t, std::shared_ptr<Held>> streams_;
+  // Invariant: these three have only streams of `streams_`, and the first has all.
+  std::map<uint32_t, Spell> spells_;
+  Alarms rests_;
+  std::set<uint32_t> moving_;
+  std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
+  std::map<uint32_t, Trouble> troubles_;
+  std::set<StreamId> lost_;
+  std::map<std::string, std::pair<Time, std::string>> lacks_of_room_;  ///< Each user's last.
+  std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.
+  Look untold_;                                      ///< Only what is told once.
+  bool is_hurrying_ = false;
+
+  ReferenceSampler sampler_;
+  Workers chores_;  ///< They may wait for the client's thread.
+  Workers ticker_;
+};
+
+}  // namespace seamgrid
