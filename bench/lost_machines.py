@@ -1,4 +1,6 @@
-"""Times what a local cluster does about lost voters and lost racks. See journal/decisions/voters.md and racks.md.
+"""Times what a local cluster does about lost voters and lost racks.
+
+See voters.md and racks.md in journal/decisions.
 
 voters  Seven nodes lose --count voters, --apart_s apart, until five vote again.
 rack    18 nodes in six racks run a job, and lose --count racks. A second job starts.

@@ -1,4 +1,6 @@
-"""Errors and time on hand-built graphs, beside PyMatching's on the same shots (journal/decisions/true-ratios.md).
+"""Errors and time on hand-built graphs, beside PyMatching's on the same shots.
+
+See journal/decisions/true-ratios.md.
 
 python bench/ratios.py [GRAPHS_OF_EACH_FAMILY] [SEED]
 """

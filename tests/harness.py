@@ -14,7 +14,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
+TESTS = Path(__file__).resolve().parent
+ROOT = TESTS.parent
 PROGRAM = Path(os.environ.get("SEAMGRID_PROGRAM", ROOT / "build" / "seamgrid"))
 # Each variable may name a built checkout of that release, in place of the one that scripts/build makes.
 RELEASES = {
@@ -22,6 +23,7 @@ RELEASES = {
     "f6cc9c6": "SECOND_RELEASE",
     "843e18f": "THIRD_RELEASE",
     "c689fd7a": "FOURTH_RELEASE",
+    "c5f07634": "FIFTH_RELEASE",
 }
 
 

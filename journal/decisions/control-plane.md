@@ -29,7 +29,7 @@ The price is that a rejoining node leaves the others with one voter fewer for ab
   while chasing a drift from 0.6 to 2 s over 40 rounds of faults. I blamed the replay of old membership changes, but after 61
   added and removed members a rejoin took 0.4 s, so that is unproven; the machine's load also rose.
 
-`SEAMGRID_CATALOG_FAULTS=40 pytest -s tests/test_catalog_faults.py` then passed: 40 rounds, each with two of five nodes killed,
+`SEAMGRID_CATALOG_FAULTS=40 pytest -s tests/cluster/test_catalog_faults.py` then passed: 40 rounds, each with two of five nodes killed,
 wiped, rolled back, bit-flipped or paused, some followed by a full restart, and none of 80 writes lost. Rejoining took 0.5 to
 3.2 s, or 8 to 10.4 s beside a paused voter. The nodes carried no rounds in that run.
 

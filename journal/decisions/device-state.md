@@ -3,7 +3,7 @@
 **Problem.** Nine bugs had one cause: a running device knew something that its stream didn't, or kept a second copy that a crash, a seal or Ctrl-C left behind.
 
 **Invariant.** Once all is saved, a running device answers as one that opened the stream again. It interprets only its own acknowledged rounds.
-`tests/test_device_reopening.py` opens a stream again after every call, and compares it with an undisturbed device in process.
+`tests/devices/test_device_reopening.py` opens a stream again after every call, and compares it with an undisturbed device in process.
 
 ## Where outcomes live
 

@@ -65,7 +65,7 @@ deviations, where chance alone gives an rms of 1 and a worst of about 4.
   table, and 4.1 for the generator. The error model scores over 6 on 202 of them. Three had no model to be cut by.
 - Two of the last 47 long loops that Stim folds came out unrolled, in the prototype too. They are still exact, or refused at the limit.
 
-`tests/test_exact_noise.py` and `src/noise/compile.test.cc` keep smaller runs of both kinds.
+`tests/sweep/test_exact_noise.py` and `src/noise/compile.test.cc` keep smaller runs of both kinds.
 
 ## Relatives
 

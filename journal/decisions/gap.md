@@ -57,7 +57,7 @@ A shot at d=15 has 433 defects. The search extends 720 rows of sixteen edges in 
 
 ## Checks
 
-`tests/test_gaps.py` finds reaches with the decoder that was written from `docs/rule.md`, and the cycle with SciPy's Dijkstra on two copies of the graph. It shares nothing
+`tests/decode/test_gaps.py` finds reaches with the decoder that was written from `docs/rule.md`, and the cycle with SciPy's Dijkstra on two copies of the graph. It shares nothing
 with the search, which labels one copy and meets in the middle. A search from the boundary alone, as in the study, would give the toric code no gaps. So a component
 with an odd cycle of its own is searched from each edge that disagrees with a spanning tree.
 

@@ -51,4 +51,4 @@ while odd and even modules differ. Going by the module's parity made it 1,163 of
 Its three misses are one fit, from d = 4 and 6 to d = 9, by 6%. `analyze` prints no distance of the other parity.
 
 The price is width. At a 10% seam, d = 21 to 35 now give 135 (115 to 158) for 10⁻¹². No sweep reached that rate, so the distances for it are checked only against
-exact and made-up laws, in `tests/test_analysis.py`. No projection can see a floor, or a second way to fail, that lies below every measured rate.
+exact and made-up laws, in `tests/results/test_analysis.py`. No projection can see a floor, or a second way to fail, that lies below every measured rate.

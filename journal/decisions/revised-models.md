@@ -17,4 +17,4 @@ A stored stream must keep its edges, and replicas of two releases must agree on 
 The model that c689fd7a compiled is the new one's `former`, so the same circuit resumes a stored stream. A device then follows the stream's model, and sends no items that it lacks.
 Such a stream keeps its old windows and offers, and so their errors. Which edges a result shifts is the device's choice and is saved with each round, so those fixes need no version, and reach stored streams' new rounds.
 
-`tests/test_revised_models.py` has c689fd7a's models, and lets that release leave devices in mid-shot.
+`tests/upgrades/test_revised_models.py` has c689fd7a's models, and lets that release leave devices in mid-shot.

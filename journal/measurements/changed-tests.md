@@ -24,7 +24,7 @@ Another model that wrote none of the code gave these verdicts. They come from re
 |---|---|---|
 | The fault runner's final wait (`tests/faults/traffic.py`) | The job has 120 s for each rise in its count of shots, from 120 s in all. | **Looser.** The full set has the same workload and no longer any deadline. A job that crawls passes. One that overruns its stop rule keeps counting, so the runner waits for ever and reports nothing. A failed `job show` reads as 0 shots, so the next answer passes for progress. The mend is the old 120 s in all. A replacement needs a deadline in all, a highest count that never falls, and a failure once a point is well past its stop rule. |
 | `etcd_is_whole` (`src/sim/audit.testing.cc`) | It counts every voter, not only those in the cluster file. This undoes 58f1a4e. | **Looser.** A removed machine that votes in a spare's place passes. The new removal check covers the moment at which the removal returns, but not a member that comes back later. The mend is to keep both checks. |
-| `test_a_cluster_in_a_slurm_allocation` | It moves to `tests/test_slurm.py`. Its clocked stream has rate 200, from 2000. It also runs a restart. | **Looser in load**, stricter in what it checks. It injects no fault and sets no bound on lag, and the counts are the same. The mend is rate 2000 for this test, and 200 only for new tests that need a longer job. |
+| `test_a_cluster_in_a_slurm_allocation` | It moves to `tests/job/test_slurm.py`. Its clocked stream has rate 200, from 2000. It also runs a restart. | **Looser in load**, stricter in what it checks. It injects no fault and sets no bound on lag, and the counts are the same. The mend is rate 2000 for this test, and 200 only for new tests that need a longer job. |
 | `Admission.AUserWhoClaimsEverythingGetsOnlySoFar` | The allowance is 32 MiB, from 33. The liar meets the bound on undecoded rounds, and its streams are no longer within their reserve. | **Doubtful.** The figure is tighter, and `NoClaimTakesAUserOrAStreamPastItsUnreadBytes` forbids the old overshoot. But neither takes claims from streams within their reserve, which `judge` admits up to twice the shared bounds. The mend is to run the latter with `within_reserve` too. |
 | The simulator's wait for a removal (`Cluster::remove_machine`) | It waits on the product's `has_left_etcd`, then requires that etcd's newest store lacks the node. | Stricter on etcd: the check is independent, and an early return fails. It no longer waits for every answering node's catalog to drop the member, but it follows the real command in that. It doesn't replace the old `etcd_is_whole`. |
 
@@ -46,7 +46,7 @@ The first four were then mended, without a second reading. The job has its deadl
 | `test_other_sources` | A graph whose file has changed gives its original edges, and no longer an error. | Stricter: it requires the right answer where a refusal passed. |
 | `tests/faults/ledger.py` | Under the log's exception it excuses only what fewer than a majority of disks hold. | Stricter: it excused every loss there. The other branches stay. |
 | `tests/upgrade.py` | It also upgrades from 0.2.0, under a job whose counts must match. | Stricter. From 0.1.0 every check stays. From 0.2.0 a new client must work beside old nodes, since the rules are the same. |
-| `tests/test_promises.py`, `faults/scenarios.py`, `job_load.py`, `runner.py` | All five generators are killed, with service required throughout. The quick set counts 200,000 errors, from 10,000. | Stricter, but for the final wait above. |
+| `tests/cluster/test_promises.py`, `faults/scenarios.py`, `job_load.py`, `runner.py` | All five generators are killed, with service required throughout. The quick set counts 200,000 errors, from 10,000. | Stricter, but for the final wait above. |
 | The wait for a job's first shots | It sums the points' shots, and no longer takes the largest. | As strict: both are above 0 together. |
 | The catalog's simulation (`src/control/sim`) | 30% of openings go to two nodes. An id counts as reused only with another token. Commits without conditions are a planted bug. | Stricter. Two answers for one stream are no reuse, and different streams have different tokens. The seeds are the same, though the extra draw gives other stories. |
 | The simulated etcd | It honours lenient prefixes. | As strict: it mirrors the condition that the real gateway sends. |

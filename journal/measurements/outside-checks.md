@@ -93,7 +93,7 @@ A second reading went further, by a model that was also mending what it found:
 |---|---|---|
 | A new name is durable only once its directory is synced | The data directory's own name never was, nor were the model files that a killed node left. | Both are synced. |
 | Linux marks pages clean after a failed sync (Rebello and others, USENIX ATC 2020) | Without direct I/O, a restarted node could replay a frame that never reached the disk, and vote for it. | Replay drops the cached pages first. [A test](../bugs/log/bug-a_failed_sync_is_not_vouched_for.md) plays the cache. |
-| The sync precedes the acknowledgement | Only the simulator showed it. | `tests/test_power_loss.py`. It fails with the sync removed, and with the answer sent first. |
+| The sync precedes the acknowledgement | Only the simulator showed it. | `tests/disks/test_power_loss.py`. It fails with the sync removed, and with the answer sent first. |
 | etcd's retained log | See `control-plane.md`. | Its memory is halved. |
 | httplib's `select` fails past 1,024 descriptors (its issue 1063), and a node allows 4,096 clients | Debian's build uses `poll`. With 1,100 connections open, `status`, a change and a restart of etcd worked. | Nothing. |
 | Stim's six formats at the edges of a byte, a run of 255 and a word | 162 files written by Stim gave outputs equal to Stim's, byte for byte. Both ignore padding bits. | Nothing. |

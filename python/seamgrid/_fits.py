@@ -1,4 +1,7 @@
-"""Fits a threshold, and the suppression of errors with distance. journal/decisions/analysis.md has the reasons."""
+"""Fits a threshold, and the suppression of errors with distance.
+
+journal/decisions/analysis.md has the reasons.
+"""
 
 import math
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,4 @@
-// tests/test_gaps.py checks the gaps themselves, against their definition.
+// tests/decode/test_gaps.py checks the gaps themselves, against their definition.
 
 #include "decode/gap_decoder.h"
 

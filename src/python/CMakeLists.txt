@@ -23,7 +23,7 @@ if(SKBUILD)
   endif()
 else()
   seamgrid_python_module(_core)
-  # The module as the wheel has it, for tests/test_wheel.py.
+  # The module as the wheel has it, for tests/project/test_wheel.py.
   seamgrid_python_module(wheel_module ${split})
   set_target_properties(wheel_module PROPERTIES
     OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY wheel EXCLUDE_FROM_ALL ON EXPORT_COMPILE_COMMANDS OFF)

@@ -7,6 +7,6 @@ which such a worker never runs, and it exited 0 with shots unsaved.
 
 **Fix:** A process that is importing as a worker also registers its finalizer once it starts.
 
-**Test:** `tests/test_python_clients.py`: `test_a_worker_waits_for_a_slow_node_however_it_ends`.
+**Test:** `tests/client/test_python_clients.py`: `test_a_worker_waits_for_a_slow_node_however_it_ends`.
 
 **Cost:** None known.

@@ -7,7 +7,7 @@ for a worker's threads first, and runs its finalizers after. The main thread the
 
 **Fix:** A finalizer on a main thread that counts as ended saves at once.
 
-**Test:** `tests/test_python_clients.py`: `test_a_worker_waits_for_a_slow_node_however_it_ends`, whose last case has that order on any Python.
+**Test:** `tests/client/test_python_clients.py`: `test_a_worker_waits_for_a_slow_node_however_it_ends`, whose last case has that order on any Python.
 The finder's script passes on 3.13.0 and 3.14.8.
 
 **Cost:** None known.

@@ -7,4 +7,4 @@ program's own, so leaving the pool ends the worker before its unacknowledged sho
 
 **Fix:** [Nothing is left to save at exit](../../decisions/worker-exit.md). Taking the signal first and passing it on would delay every native library's handler, and call it from another thread, whether or not it ends the process.
 
-**Test:** The case `feed_under_faulthandler` in `tests/test_python_clients.py`.
+**Test:** The case `feed_under_faulthandler` in `tests/client/test_python_clients.py`.

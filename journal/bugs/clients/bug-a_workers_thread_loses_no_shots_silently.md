@@ -9,6 +9,6 @@ worker's finalizers before it waits for its threads, and then calls `os._exit`.
 opened after the finalizers does the same. Joining in the finalizer would hang beside an executor, whose threads are told to end
 only later. [Saving just before `os._exit`](bug-a_worker_saves_what_its_finalizer_opens.md) has since replaced that thread.
 
-**Test:** `tests/test_python_clients.py`: `test_a_worker_saves_what_its_thread_appends_after_its_run`.
+**Test:** `tests/client/test_python_clients.py`: `test_a_worker_saves_what_its_thread_appends_after_its_run`.
 
 **Cost:** None known.

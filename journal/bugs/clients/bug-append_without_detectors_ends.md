@@ -6,6 +6,6 @@
 
 **Fix:** It refuses events if a shot has no detectors.
 
-**Test:** `tests/test_python_clients.py`: `test_events_for_a_model_without_detectors_are_refused`.
+**Test:** `tests/client/test_python_clients.py`: `test_events_for_a_model_without_detectors_are_refused`.
 
 **Cost:** None known.

@@ -8,6 +8,6 @@ on a long shot and one that was gone.
 **Fix:** It fails after a minute in which no node was reachable, or rounds were neither acknowledged nor refused. A cluster that
 answers still has five minutes.
 
-**Test:** `tests/test_python_clients.py`: `test_predict_gives_up_on_a_cluster_that_has_gone`, which waits out the minute.
+**Test:** `tests/client/test_python_clients.py`: `test_predict_gives_up_on_a_cluster_that_has_gone`, which waits out the minute.
 
 **Cost:** None known.

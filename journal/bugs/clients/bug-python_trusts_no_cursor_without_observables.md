@@ -9,7 +9,7 @@ impossible headers, but a tally such as 65,537 still passed for a header.
 **Fix:** A C++ consumer's cursor says that its state is bare, in a field beside it. Python refuses such a cursor in mid-shot, and between
 shots gives its state whole.
 
-**Test:** `tests/test_python_clients.py`: `test_a_cursor_in_mid_shot_without_its_observables_is_refused` and
+**Test:** `tests/client/test_python_clients.py`: `test_a_cursor_in_mid_shot_without_its_observables_is_refused` and
 `test_a_cpp_consumers_state_between_shots_is_given_whole`. `ClientTest.ANewConsumerFetchesTheModelAndResumesAtTheCursor` checks the field.
 
 **Cost:** A byte in each cursor. The C++ consumer must read on to the end of a shot before Python can take over.

@@ -16,6 +16,6 @@ least matching of the same defects:
 
 **Fix:** Only the judge needed one. Its search for distances went through every tied path, and never ended on a plain lattice.
 
-**Test:** `tests/test_stream_rule.py`.
+**Test:** `tests/decode/test_stream_rule.py`.
 
 **Not measured:** The logical errors that such junctions add. They need a buffer far under the default, or a shot that has failed already.

@@ -17,7 +17,7 @@
 | Before | 98 | 106 | 54 | 25 times |
 | After | 32 | 29 | 4 | 4.2 times |
 
-**Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix. `test_heavy_marks_make_no_erasure_costly` guards against the first attempt below.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name, seen failing without the fix. `test_heavy_marks_make_no_erasure_costly` guards against the first attempt below.
 
 **Cost:** 16 of the graphs make 1.3 to 2.1 times the errors that they made before. Large XZZX codes at a bias of 10,000 are back at 0.2.0's errors, up to 2.6 times PyMatching's. If a tenth or more of the edges are
 forbidden by a weight under 50 times the rest, the rest are blurred: up to 1.6 times the errors of 0.2.0. [One kind of graph stayed well behind 0.2.0](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md).

@@ -7,6 +7,6 @@ line, which is a shot.
 
 **Fix:** It is skipped before the first line is read.
 
-**Test:** `tests/test_file_commands.py`: `test_a_byte_order_mark_is_no_shot`.
+**Test:** `tests/decode/test_file_commands.py`: `test_a_byte_order_mark_is_no_shot`.
 
 **Cost:** None known.

@@ -7,6 +7,6 @@ object got 507 errors in 1,000 shots.
 
 **Fix:** `open_producer` copies the circuit.
 
-**Test:** `tests/test_python_clients.py`: `test_a_changed_circuit_changes_no_open_producer`.
+**Test:** `tests/client/test_python_clients.py`: `test_a_changed_circuit_changes_no_open_producer`.
 
 **Cost:** None known.

@@ -9,7 +9,7 @@ became the lightest weight.
 **Fix:** The scale comes from the ordinary weights alone, and is lowered until the heaviest of them is kept. Somewhat heavier
 edges are capped, and only far heavier ones are absent. A graph that lost no edge keeps its scale, unless it has forbidden edges.
 
-**Test:** `tests/test_python_graphs.py`: `test_a_heavy_edge_is_taken_where_it_is_the_lightest_correction` and
+**Test:** `tests/decode/test_python_graphs.py`: `test_a_heavy_edge_is_taken_where_it_is_the_lightest_correction` and
 `test_forbidden_edges_flatten_no_others`.
 
 **Wrong at first:** the first fix took weights up to 21 for log-odds, and another tester showed that the unit then changed the

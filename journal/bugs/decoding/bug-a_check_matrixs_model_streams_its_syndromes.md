@@ -6,7 +6,7 @@
 
 **Fix:** Such a model knows its last boundary nodes, and a producer takes shots with or without them. It refuses flattened shots and other pieces, which could mean either.
 
-**Test:** The first two tests of `tests/test_python_arrays.py`, seen failing without the fix.
+**Test:** The first two tests of `tests/decode/test_python_arrays.py`, seen failing without the fix.
 
 **Cost:** To stream such a graph in pieces, or at another length, make it with `use_virtual_boundary_node=True`.
 

@@ -10,8 +10,8 @@
 from rows of the same settings. Its value is for independent observables, and its interval reaches from random sets, which cancel least, to one set,
 which cancels most. Counts that cover only some of a point's rows are dropped.
 
-**Test:** `tests/test_analysis_claims.py`: `test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail`, against exact chains, and
-`test_a_compared_decoder_has_its_errors_by_observable` in `tests/test_collect_identity.py`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_a_row_without_observables_gets_an_interval_for_any_way_that_they_fail`, against exact chains, and
+`test_a_compared_decoder_has_its_errors_by_observable` in `tests/sweep/test_collect_identity.py`.
 
 **Cost:** Such rows have wider intervals per round at high rates. A row that has nothing beside it and doesn't say `observables` is still taken to
 have one, since nothing in it tells.

@@ -10,6 +10,6 @@
 
 **Tried or weighed, and dropped:** Running it under that name. As `seamgrid-plain-2`, its rows would pass for the rule's in every plot and fit.
 
-**Test:** `tests/test_collect_identity.py`: `test_a_custom_decoder_is_never_replaced_by_the_rule_of_its_name`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_a_custom_decoder_is_never_replaced_by_the_rule_of_its_name`.
 
 **Cost:** The user must rename it.

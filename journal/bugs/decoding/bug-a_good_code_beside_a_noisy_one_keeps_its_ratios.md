@@ -26,7 +26,7 @@ No family's mean is above that of 0.2.0.
 A model that wrote none of it then tried 840 graphs of its own, with 4,000 shots each. The geometric means were 1.12 for 0.2.0, 1.15 before and 1.07 after, with 7, 24 and 1 graphs over twice PyMatching's errors.
 That one, a circuit's graph with erasures beside a noisy chain, makes 49 errors where both 0.2.0 and PyMatching make 21. It wasn't traced.
 
-**Test:** `tests/test_python_graphs.py`: the test of this name and `test_close_weights_give_the_model_that_the_second_release_stored`, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name and `test_close_weights_give_the_model_that_the_second_release_stored`, seen failing without the fix.
 
 **Cost:** A graph of 278,000 edges with far-spread weights takes 6.5 s to compile, up from 4.6 s. Components that are fitted apart have gaps in different units. Where soft erasures hold a logical operator, the other edges are left to
 the slow last resort. [Graphs with neither observables nor sides](bug-a_torus_without_observables_keeps_its_ratios.md) can still be fitted badly.

@@ -7,7 +7,7 @@
 **Fix:** An edge keeps the fault ids and weights of those that it was merged with. Each of its errors is written in parts, one for each set, whose rates add up to the edge's. So the compiler finds the same edges, and their rivals.
 A model of ratios has no place for rivals, so `Decoder` refuses the gaps of such a graph.
 
-**Test:** The last three tests of `tests/test_python_graphs.py`, seen failing without the fix.
+**Test:** The last three tests of `tests/decode/test_python_graphs.py`, seen failing without the fix.
 
 **Cost:** Such a graph is compiled twice, so that stored streams resume. A rival as light as its edge counts as half as likely, as in an error model.
 

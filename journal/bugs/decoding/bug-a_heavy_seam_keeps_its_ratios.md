@@ -8,6 +8,6 @@
 
 **Fix:** [The scale comes from the code's threshold](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md), which the seam sets. That gives 2,175 errors.
 
-**Test:** `tests/test_python_graphs.py`: the test of this name, and that on a torus, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name, and that on a torus, seen failing without the fix.
 
 **Wrong at first:** Logical paths seemed of no use, since a check matrix needn't name its logical operators. But the sides of its boundary show them.

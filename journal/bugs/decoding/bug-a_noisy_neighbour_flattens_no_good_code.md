@@ -7,4 +7,4 @@ By reading, the first logical operator to percolate sets the scale of the whole 
 
 **Fix:** The fits are gone, and such a graph is [decoded by its true ratios](../../decisions/true-ratios.md).
 
-**Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name, seen failing without the fix.

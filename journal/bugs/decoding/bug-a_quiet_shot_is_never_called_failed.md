@@ -8,7 +8,7 @@ error into a failure record.
 **Fix:** A producer refuses the first batch of such a shot. If one is stored all the same, the unit marks its record as too large,
 and the consumer gets an error.
 
-**Test:** `tests/test_python_clients.py`: `test_a_shot_that_is_too_large_to_decode_is_refused`.
+**Test:** `tests/client/test_python_clients.py`: `test_a_shot_that_is_too_large_to_decode_is_refused`.
 `Corrector.TellsAWindowThatIsTooLargeFromOneWithoutACorrection` has the unit's part.
 
 **Cost:** A byte in each batch of corrections, which older programs skip. A stream that declared such a length and always sealed

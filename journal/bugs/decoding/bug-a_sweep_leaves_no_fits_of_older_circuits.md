@@ -8,6 +8,6 @@
 
 **Fix:** If there is an `analysis.json`, it is written anew, its plots go, and the reasons are printed.
 
-**Test:** `tests/test_analysis_claims.py`: `test_a_sweep_leaves_no_fits_of_older_circuits`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_a_sweep_leaves_no_fits_of_older_circuits`.
 
 **Cost:** None.

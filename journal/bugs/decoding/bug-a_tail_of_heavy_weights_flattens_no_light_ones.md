@@ -16,7 +16,7 @@ to 150 times, around a random middle. The unit is set so that PyMatching fails a
 | Before | 1.38 | 112 | 62 | 102 |
 | After | 1.12 | 11 | 2 | 5 |
 
-**Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name, seen failing without the fix.
 
 **Cost:** Those five graphs, by up to twice the errors. A graph's edges are sorted once before it is compiled. [Some graphs were still fitted badly](bug-a_heavy_seam_keeps_its_ratios.md).
 

@@ -11,4 +11,4 @@ Most such graphs did as badly in 0.2.0, but a few did up to 5 times better there
 
 **Fix:** The fits are gone, and such a graph is [decoded by its true ratios](../../decisions/true-ratios.md).
 
-**Test:** `tests/test_python_graphs.py`: `test_a_heavy_seam_on_a_torus_keeps_its_ratios`, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: `test_a_heavy_seam_on_a_torus_keeps_its_ratios`, seen failing without the fix.

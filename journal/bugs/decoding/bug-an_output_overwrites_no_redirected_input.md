@@ -6,6 +6,6 @@
 
 **Fix:** Standard input and output are compared too.
 
-**Test:** `tests/test_file_commands.py`: `test_an_output_overwrites_no_redirected_input`.
+**Test:** `tests/decode/test_file_commands.py`: `test_an_output_overwrites_no_redirected_input`.
 
 **Cost:** None known.

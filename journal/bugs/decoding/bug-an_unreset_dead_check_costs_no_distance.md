@@ -12,6 +12,6 @@ The search for [leaks](../devices/bug-a_long_leak_is_a_free_path.md) had the sam
 **What failed:** Counting only edges to the next round missed a shot of 30 rounds whose noise doesn't repeat, which made 38 errors for 21. In a dead check such an edge now counts twice, which gives 20.
 In a leak it doesn't, since `decode_batch` would have to look at two of every three rounds, not seven. Counting every edge within a round would make graphs of one round with erasures match too, which union-find suits.
 
-**Test:** The script, and `tests/test_unreset_dead_checks.py`.
+**Test:** The script, and `tests/decode/test_unreset_dead_checks.py`.
 
 **Cost:** These models get version 6, with [its costs](bug-a_long_dead_check_costs_no_distance.md). Stored streams keep their edges.

@@ -14,7 +14,7 @@ sinter.
 **Tried or weighed, and dropped:** A file's name still turns into a hash when a namesake joins the same call, unless [it has one in `out`](../results/bug-a_task_keeps_its_count_as_namesakes_come_and_go.md).
 Always hashing would end that, but would orphan every stored point of a file, and break the promise that a seed gives the command line's counts.
 
-**Test:** `tests/test_collect_identity.py`: `test_a_namesake_*`, and `test_results_depend_on_no_order_name_or_earlier_call`, which checks random calls
+**Test:** `tests/sweep/test_collect_identity.py`: `test_a_namesake_*`, and `test_results_depend_on_no_order_name_or_earlier_call`, which checks random calls
 on one directory against exact rates.
 
 **Cost:** A task that is given twice takes twice the work.

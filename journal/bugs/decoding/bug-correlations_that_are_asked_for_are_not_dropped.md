@@ -6,7 +6,7 @@
 
 **Fix:** The graph keeps the errors that have several pieces. Each edge gets a lone error for the rest of its chance. If it was made rarer than its joint errors, those shrink in proportion, so every edge has the weight that it was given.
 
-**Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix.
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name, seen failing without the fix.
 
 **Cost:** An edited decoder compiles as slowly as its error model. One that an earlier release pickled after its edges were read has no joint errors to keep.
 

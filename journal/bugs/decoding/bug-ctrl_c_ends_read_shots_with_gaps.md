@@ -7,6 +7,6 @@ for minutes.
 
 **Fix:** It takes no further batch after 50 ms, and releases the GIL for a batch's gaps unless that is small.
 
-**Test:** `tests/test_python_clients.py`: `test_a_read_with_gaps_returns_though_more_has_come`.
+**Test:** `tests/client/test_python_clients.py`: `test_a_read_with_gaps_returns_though_more_has_come`.
 
 **Cost:** A read may give fewer shots. One batch's gaps still can't be interrupted.

@@ -9,7 +9,7 @@ errors. Only the first 16 observables were tried, to save time.
 decoded whole. The compiler also makes the model that it used to (`Model::former`), and a client resumes a stream that has that
 one's id.
 
-**Test:** `tests/test_phases.py`: `test_windows_do_not_depend_on_how_observables_are_numbered`.
+**Test:** `tests/decode/test_phases.py`: `test_windows_do_not_depend_on_how_observables_are_numbered`.
 `test_other_models_keep_their_bytes` and `test_a_stored_stream_resumes_with_its_own_model` use models that the last release
 compiled.
 

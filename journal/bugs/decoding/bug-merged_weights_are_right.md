@@ -7,6 +7,6 @@ through probabilities, which round to 0 or 1.
 
 **Fix:** It is done on the log-odds.
 
-**Test:** `tests/test_python_graphs.py`: `test_independent_edges_merge_as_in_pymatching`.
+**Test:** `tests/decode/test_python_graphs.py`: `test_independent_edges_merge_as_in_pymatching`.
 
 **Cost:** None known.

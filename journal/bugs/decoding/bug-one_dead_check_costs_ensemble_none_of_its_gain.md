@@ -18,6 +18,6 @@ On 17 more circuits it made from 28% fewer errors than `accurate` to 6% more, wh
 
 **What failed:** Our first fix was the third column. It left the bug wherever the check lies beside the seam, as the second tester showed.
 
-**Test:** The script, `a_dead_check_at_the_seam_costs_ensemble_none_of_its_gain`, and `tests/test_ensemble_dead_checks.py`, which compares the edges with the reference's.
+**Test:** The script, `a_dead_check_at_the_seam_costs_ensemble_none_of_its_gain`, and `tests/decode/test_ensemble_dead_checks.py`, which compares the edges with the reference's.
 
 **Cost:** `ensemble` runs its trials in such models again, and takes their time.

@@ -8,4 +8,4 @@ It asks whether the old one is safe to stop, which wants three of the four voter
 **Fix:** A machine that leaves keeps running until etcd has removed it, so the command now asks for a majority of the voters who remain: two of three. That changes the answer only for four nodes, or two.
 etcd's quorum doesn't rest on this wait, since the node that removes a member checks for itself that the others are a quorum.
 
-**Test:** `test_replace_ends_beside_a_dead_machine`, in `tests/test_racks.py`.
+**Test:** `test_replace_ends_beside_a_dead_machine`, in `tests/cluster/test_racks.py`.

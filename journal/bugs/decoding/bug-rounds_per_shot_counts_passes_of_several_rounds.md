@@ -7,6 +7,6 @@
 **Fix:** One check in C++ serves both languages, and refuses a bare number whenever a circuit's pass isn't one round. `ShotLength::in_model_rounds` says what a number counts.
 Stim often puts two rounds in a pass of an error model, whose user counts neither, so there it still takes the number.
 
-**Test:** `tests/test_shot_lengths.py`, which reaches the check through the C++ `Device`, and the script.
+**Test:** `tests/devices/test_shot_lengths.py`, which reaches the check through the C++ `Device`, and the script.
 
 **Cost:** A program that rightly counted the model's rounds there must say so for a new stream.

@@ -7,6 +7,6 @@ after 0.1 became 0.10001 it gave the new weights as its own. A deleted file rais
 
 **Fix:** It reads the file once, and keeps the text, as a decoder from an error model does.
 
-**Test:** `tests/test_python_matching.py`: `test_weights_are_those_that_a_file_had_when_it_was_read`.
+**Test:** `tests/decode/test_python_matching.py`: `test_weights_are_those_that_a_file_had_when_it_was_read`.
 
 **Cost:** The text's memory.

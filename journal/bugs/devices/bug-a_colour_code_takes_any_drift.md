@@ -10,6 +10,6 @@
 
 **Wrong guess:** That the parts had changed. None of 504 drifts of seven surface and repetition codes was refused, so parts aren't forced.
 
-**Test:** `tests/test_program_drift.py`. All 72 drifts are now taken. Three that had been refused gave 215, 190 and 200 errors in 3,000 shots that alternate between the two noises, for a decoder's 212, 188 and 184.
+**Test:** `tests/devices/test_program_drift.py`. All 72 drifts are now taken. Three that had been refused gave 215, 190 and 200 errors in 3,000 shots that alternate between the two noises, for a decoder's 212, 188 and 184.
 
 **Cost:** Such noise is weighed twice.

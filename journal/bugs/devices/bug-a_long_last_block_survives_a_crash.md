@@ -6,6 +6,6 @@
 
 **Fix:** A run that opens converts every round that its note holds the context of. It does so after setting its noise, or those rounds would be decoded by the first noise.
 
-**Test:** `test_a_shot_whose_last_block_was_saved_in_part_is_finished` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_a_shot_whose_last_block_was_saved_in_part_is_finished` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** None.

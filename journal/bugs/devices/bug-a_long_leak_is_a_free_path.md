@@ -9,7 +9,7 @@ The matcher had taken a radius of 0 to mean that a defect is in no couple.
 
 **What failed:** Each pair of a leak's defects made a nested blossom, as a tester found. One shot of 15,000 rounds at d=9 with four dead checks took 5.7 s. They are now paired first, and it takes 0.66 s.
 
-**Test:** `tests/test_soft_leaks.py`, `Shifts.MakeALongLeakAFreePath*`, `Matcher.DoesSoWithFreeEdgesToo` against brute force, and the script.
+**Test:** `tests/devices/test_soft_leaks.py`, `Shifts.MakeALongLeakAFreePath*`, `Matcher.DoesSoWithFreeEdgesToo` against brute force, and the script.
 
 **Cost:** Union-find took 0.01 s for that shot. The time still grows with the square of a leak's length: with eight checks dead for 15,000 rounds at d=15, a busy node took 32 s.
 `decode_batch` looks for leaks in two of every seven rounds.

@@ -24,7 +24,7 @@ that every replica says it lacks, is now not waited for. Its readers get the err
 **Not chosen:** Giving a side stream its program's replicas needs a way to move both together, and fails the restore. The model as an entry of
 the log would be trimmed before the batches that need it, and can be far larger than a batch.
 
-**Tests:** `NamedModels.*`, and `tests/test_program_noise_faults.py`.
+**Tests:** `NamedModels.*`, and `tests/devices/test_program_noise_faults.py`.
 
 **Cost:** A replica walks the block headers of each batch twice, for notes. Each replica of a program saves and prepares each new model.
 `set_noise` takes two more reads of the catalog, and may upload the model to each replica. A client of an earlier release doesn't

@@ -7,6 +7,6 @@
 **Fix:** A use takes a byte, and three bits for each observable that it includes. Only the last use's frame is ever read, so only that is kept.
 Opening works out the largest cursor that any order of the blocks gives, and refuses a program that has no room, before it has a stream.
 
-**Test:** `test_many_blocks_between_rounds_fit_the_cursor` and `test_a_program_whose_cursor_cant_fit_gets_no_stream` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_many_blocks_between_rounds_fit_the_cursor` and `test_a_program_whose_cursor_cant_fit_gets_no_stream` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** A cluster refuses a program that can include observables over 3,500 to 4,600 times within seven rounds, even if a run never would.

@@ -11,6 +11,6 @@ Those cuts aren't the first choice, since stored programs must keep their models
 
 **What was weighed:** One round for each block is simpler. But ten rounds would then be ten blocks, with far more ways to fill them, and outcomes would wait for whole blocks.
 
-**Test:** The script, and `tests/test_program_rounds.py`. Its finder's five other circuits, and 101 random ones in that style, compile and are as accurate as whole shots.
+**Test:** The script, and `tests/devices/test_program_rounds.py`. Its finder's five other circuits, and 101 random ones in that style, compile and are as accurate as whole shots.
 
 **Cost:** Refusing such a program can take twice as long.

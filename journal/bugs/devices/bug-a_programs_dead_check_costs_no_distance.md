@@ -7,6 +7,6 @@
 **Fix:** Such a program's model gets version 6 too, and so does new noise with a dead check. At first that held only if the program had started with one, as another tester showed. It now makes 20 and 44. A run that 0.3.0 stored keeps its model and its edges.
 Its model shows only about ten successive rounds of a short block, so 8 edges count as dead there.
 
-**Test:** The script, and `tests/test_program_dead_checks.py`.
+**Test:** The script, and `tests/devices/test_program_dead_checks.py`.
 
 **Cost:** Such a program, or such new noise, needs upgraded nodes. A run keeps the windows of its first noise, so give it a `buffer` as long as a check may stay dead.

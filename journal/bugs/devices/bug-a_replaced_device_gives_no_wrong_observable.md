@@ -7,7 +7,7 @@ So it completed its successor's shots with every observable 0, or marked as fina
 
 **Fix:** A correction is held until the device's own producer has had the rest of its last window acknowledged, or the end of its shot. If the device never sent those, `read` throws the fence's error. See [the design](../../decisions/device-state.md).
 
-**Test:** `test_a_replaced_device_interprets_nothing_of_its_successors` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_a_replaced_device_interprets_nothing_of_its_successors` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** A lock for each read, and a reader that waits is also woken by each acknowledgement. Not measured.
 

@@ -6,6 +6,6 @@
 
 **Fix:** With `when_full="raise"` it is refused before it takes anything, [as a producer is](../limits/bug-a_workers_refused_call_is_saved_once.md). `confirm` waits for the cursor alone.
 
-**Test:** The two tests of devices in `tests/test_refused_workers.py`, seen failing without the fix.
+**Test:** The two tests of devices in `tests/client/test_refused_workers.py`, seen failing without the fix.
 
 **Cost:** As for a producer.

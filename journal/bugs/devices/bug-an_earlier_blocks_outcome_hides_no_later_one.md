@@ -6,6 +6,6 @@
 
 **Fix:** The interpreter keeps the outcome of the latest block, whatever the order. See [the design](../../decisions/device-state.md).
 
-**Test:** `test_an_earlier_blocks_outcome_hides_no_later_one` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_an_earlier_blocks_outcome_hides_no_later_one` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** None.

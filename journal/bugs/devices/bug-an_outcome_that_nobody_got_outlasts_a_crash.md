@@ -7,6 +7,6 @@ Each read confirms the update before, and the outcomes were kept only in a Pytho
 
 **Fix:** The cursor keeps each observable's latest outcome, and the notes say which later blocks are unread. `ProgramRun::outcome` answers from those two, and Python keeps nothing. See [the design](../../decisions/device-state.md).
 
-**Test:** `test_outcomes_outlast_their_run_whether_or_not_they_were_read` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_outcomes_outlast_their_run_whether_or_not_they_were_read` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** Three bits for each observable in a cursor. c689fd7a refuses a program's stream once this release has confirmed in it. Its own cursors open, but have the outcomes of only their last few rounds.

@@ -6,6 +6,6 @@
 
 **Fix:** `end_shot` first converts what `append_measurements` would, and only then the last rounds.
 
-**Test:** `test_end_shot_takes_more_than_a_batch_holds` in `tests/test_device_reopening.py`, seen failing without the fix.
+**Test:** `test_end_shot_takes_more_than_a_batch_holds` in `tests/devices/test_device_reopening.py`, seen failing without the fix.
 
 **Cost:** None.

@@ -7,7 +7,7 @@ among themselves, were mostly joined and lay below a leap, so they were taken fo
 
 **Fix:** Weights below a leap that are a minority must also share no node with the others, or lie over 10,000 times below others that are all alike. That gives 2,573 again.
 
-**Test:** `tests/test_python_graphs.py`: `test_soft_erasures_forbid_no_ordinary_edge`.
+**Test:** `tests/decode/test_python_graphs.py`: `test_soft_erasures_forbid_no_ordinary_edge`.
 
 **Cost, [since mended](../decoding/bug-forbidden_edges_beside_light_ones_spoil_no_weights.md):** If most edges are forbidden by a weight under 10,000 times the heaviest other, and lie among them, the others are flattened as in 0.2.0.
 Ratios alone can't tell that graph from one with soft erasures.

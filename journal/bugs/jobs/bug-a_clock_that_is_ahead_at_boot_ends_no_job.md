@@ -8,7 +8,7 @@
 they follow the median of their wall clocks. A plain median of all was considered, and dropped: with one of three machines down, a
 single wrong clock would decide it.
 
-**Test:** `test_a_clock_that_is_ahead_ends_no_job` in `tests/test_job_faults.py`, and `RunClock.*`.
+**Test:** `test_a_clock_that_is_ahead_ends_no_job` in `tests/job/test_job_faults.py`, and `RunClock.*`.
 
 **Cost:** A generator that has restarted asks others before it takes streams, for up to 3 s. Fields are appended to its report.
 

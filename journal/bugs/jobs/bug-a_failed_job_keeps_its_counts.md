@@ -7,7 +7,7 @@
 **Fix:** The progress that the lead gives every node has each point's whole tally. A point gets that if its streams add up to
 less.
 
-**Test:** `test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead` in `tests/test_job_faults.py`.
+**Test:** `test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead` in `tests/job/test_job_faults.py`.
 
 **Cost:** The lead's visits are larger by a tally for each point. Not measured.
 

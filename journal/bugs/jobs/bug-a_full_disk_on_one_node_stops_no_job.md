@@ -9,6 +9,6 @@ second.
 or while another holds its node. Making every new lead wait 3 s before it holds was considered, and dropped: all generators would
 lead at once at the start of each job.
 
-**Test:** The first three tests of `tests/test_job_faults.py`.
+**Test:** The first three tests of `tests/job/test_job_faults.py`.
 
 **Cost:** After the lead's generator dies, the next lead comes in about 3 s instead of 1 s. A field is appended to a visit.

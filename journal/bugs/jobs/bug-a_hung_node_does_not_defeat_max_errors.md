@@ -6,6 +6,6 @@
 
 **Fix:** A generator lets its streams go once its node has been silent for 5 s.
 
-**Test:** `test_a_hung_node_does_not_defeat_max_errors` in `tests/test_job_faults.py`.
+**Test:** `test_a_hung_node_does_not_defeat_max_errors` in `tests/job/test_job_faults.py`.
 
 **Cost:** Streams move when a node stalls for that long.

@@ -9,7 +9,7 @@ bound.
 one back while other runs have the room. A generator works the figure out again from the models, and the catalog checks that
 before it creates any stream.
 
-**Test:** `test_a_job_keeps_within_its_users_room` in `tests/test_job_faults.py`,
+**Test:** `test_a_job_keeps_within_its_users_room` in `tests/job/test_job_faults.py`,
 `JobPlans.ARunGetsNoStreamsWithoutRoomWhateverItsSubmitterSaid` and `Queue.ARunWaitsForTheRoomThatOthersHold`.
 
 **Cost:** Streams are created only once a generator has loaded the models. A field is appended to a run's record. A job from an

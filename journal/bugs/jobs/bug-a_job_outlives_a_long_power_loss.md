@@ -7,6 +7,6 @@ abandoned upload.
 
 **Fix:** Such a folder goes only after the node has followed etcd for an hour.
 
-**Test:** `test_an_upload_outlasts_a_long_power_loss` in `tests/test_job_files.py`. No test waits out the hour.
+**Test:** `test_an_upload_outlasts_a_long_power_loss` in `tests/job/test_job_files.py`. No test waits out the hour.
 
 **Cost:** An abandoned upload stays for an hour after each start.

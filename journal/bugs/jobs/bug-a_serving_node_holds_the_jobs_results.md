@@ -10,7 +10,7 @@ A piece that no node that is up has stops counting, and is a `problem`: otherwis
 whose files every member lacks fails.
 
 **Test:** `test_a_node_that_lacks_a_jobs_files_holds_back_the_others` and
-`test_a_run_whose_files_no_node_has_fails_and_the_nodes_serve` in `tests/test_job_files.py`.
+`test_a_run_whose_files_no_node_has_fails_and_the_nodes_serve` in `tests/job/test_job_files.py`.
 
 **Cost:** A node is `catching_up` for longer, also when a new job's models take over 10 s to spread. Fields are appended to its
 report.

@@ -6,6 +6,6 @@
 
 **Fix:** Pieces go to a majority of the cluster. One node's refusal no longer ends an upload.
 
-**Test:** `test_a_submitted_job_is_on_a_majority_of_the_cluster` in `tests/test_job_files.py`.
+**Test:** `test_a_submitted_job_is_on_a_majority_of_the_cluster` in `tests/job/test_job_files.py`.
 
 **Cost:** With `replicas`, `submit` sends each piece to half the cluster instead of two or three nodes. Not measured.

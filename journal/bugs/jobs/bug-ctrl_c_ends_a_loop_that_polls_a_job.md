@@ -9,6 +9,6 @@
 **Fix:** It is always raised, with a note of what the command printed, so that a job which was just submitted is named. Only a sweep turns it into a
 warning, now also if it comes while the plots are drawn.
 
-**Test:** `tests/test_collect_identity.py`: `test_ctrl_c_in_a_call_that_ends_well_is_raised`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_ctrl_c_in_a_call_that_ends_well_is_raised`.
 
 **Cost:** None.

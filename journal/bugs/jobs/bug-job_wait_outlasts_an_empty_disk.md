@@ -6,6 +6,6 @@
 
 **Fix:** A failure to get that line only makes the next turn ask another node.
 
-**Test:** `test_job_wait_outlasts_a_node_that_does_not_know_its_user` in `tests/test_job_faults.py`.
+**Test:** `test_job_wait_outlasts_a_node_that_does_not_know_its_user` in `tests/job/test_job_faults.py`.
 
 **Cost:** None known.

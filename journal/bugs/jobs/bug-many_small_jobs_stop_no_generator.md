@@ -7,7 +7,7 @@
 **Fix:** All runs share one set of threads, each through a handle that can be stopped alone. At most eight loads and eight of the
 lead's changes are under way at once.
 
-**Test:** `test_a_generators_threads_do_not_grow_with_its_jobs` in `tests/test_job_faults.py`.
+**Test:** `test_a_generators_threads_do_not_grow_with_its_jobs` in `tests/job/test_job_faults.py`.
 
 **Cost:** An allocation and a shared lock for each task of a generator. Not measured. A generator always has those threads, 64 of
 them for bids.

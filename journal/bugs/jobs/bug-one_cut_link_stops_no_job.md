@@ -8,6 +8,6 @@ wouldn't have heard of `max_errors` either.
 **Fix:** The clocks also start once a majority is ready and no more streams have opened for 30 s. A lead that is turned away still
 gets the counts, and tells its own node.
 
-**Test:** `test_streams_that_the_lead_cannot_see_start_and_stop` in `tests/test_job_faults.py`.
+**Test:** `test_streams_that_the_lead_cannot_see_start_and_stop` in `tests/job/test_job_faults.py`.
 
 **Cost:** Such a job starts 30 s late.

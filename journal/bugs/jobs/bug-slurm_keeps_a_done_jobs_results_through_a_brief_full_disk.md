@@ -11,7 +11,7 @@ directories.
 `spare/` beside the logs. The journals stay if the last fetch failed in both. That is marked by removing a file, which a full disk allows. The job's
 state comes from `job show`, since `job wait` also fails when the log's disk is full.
 
-**Test:** `tests/test_slurm.py`: `test_slurm_waits_for_a_full_disk`, `test_slurm_keeps_the_results_that_their_directory_refuses` and
+**Test:** `tests/job/test_slurm.py`: `test_slurm_waits_for_a_full_disk`, `test_slurm_keeps_the_results_that_their_directory_refuses` and
 `test_slurm_deletes_no_journal_whose_results_werent_fetched`, under stand-ins for Slurm.
 
 **Cost:** While both places stay full, the allocation is held until its time limit.

@@ -9,6 +9,6 @@ A replica may not yet know its last batch to be committed. A refusal waits up to
 
 **What failed:** The check first read the last batch's first note. Batches are joined, so that could be of an earlier shot, and a sound stream was refused. A fault test showed it.
 
-**Test:** `tests/test_refused_openings.py`.
+**Test:** `tests/devices/test_refused_openings.py`.
 
 **Cost:** Two more round trips for each opening of a device or of Python's consumer. While most replicas are of an earlier release, or slower than 2 s, a refused opening still fences.

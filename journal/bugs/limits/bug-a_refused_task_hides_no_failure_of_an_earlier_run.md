@@ -8,7 +8,7 @@
 
 **Fix.** It judges each of the failed runs at the job's end by its own report.
 
-**Tests.** The two of `tests/test_job_waits_in_python.py`, which failed before.
+**Tests.** The two of `tests/job/test_job_waits_in_python.py`, which failed before.
 
 **Cost.** The record doesn't say whether a run was queued before the last one failed. So an extension with a refused task also raises if it follows an older failure directly.
 A job that 0.3.0 submitted still raises for a refused task, as it did then.

@@ -8,7 +8,7 @@ A worker's call took its rounds and raised afterwards. Only that producer knew, 
 **Fix:** `BacklogFull` comes only before taking. A worker heeds the nodes' word that its stream is full, and sends each call as one batch if it fits, which the nodes admit whole.
 A call that is refused after all goes on waiting, and after 10 s without progress raises `TimeoutError`, with a true `position`. See [the options](../../decisions/worker-exit.md).
 
-**Test:** `tests/test_refused_workers.py`, seen failing without the fix.
+**Test:** `tests/client/test_refused_workers.py`, seen failing without the fix.
 
 **Cost:** A worker that is its own reader can no longer append more than there is room for in one call of over 65,536 rounds or 4 MiB: that now gives `TimeoutError`. The test that did so with 7 million rounds was split into one for each case.
 An idle worker on a full stream asks its nodes five times a second.

@@ -11,6 +11,6 @@ shots without a right correction. The rest are biased, so it is flagged and has 
 
 **What failed:** The first version crashed the printed table, which expected a cut that discards nothing. Its test had read only the JSON.
 
-**Test:** `tests/test_analysis_claims.py`: `test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_uncorrected_shots_give_no_rate_and_postselected_ones_count_as_discarded`.
 
 **Cost:** None.

@@ -20,7 +20,7 @@ An error model had the same fault: with 44% erased and 0.5% on the other edges, 
 **Fix:** If over a third of the ordinary edges touch an erasure at both ends, the compiler gives the heaviest the top of its range. Python does so too when it fits a graph's weights, since a heavier mark would take that top.
 Stored streams keep their models, and reopen by `Model::former`. A point's id covers its model, so old and new rows don't mix.
 
-**Test:** `tests/test_python_graphs.py`: the test of this name and `test_an_error_model_with_equal_erasures_decodes_about_as_in_pymatching`, both seen failing without the fix. Also
+**Test:** `tests/decode/test_python_graphs.py`: the test of this name and `test_an_error_model_with_equal_erasures_decodes_about_as_in_pymatching`, both seen failing without the fix. Also
 `Compile.EdgesAmongErasuresGetTheWholeRangeButStoredStreamsKeepTheirs` and `test_random_models_with_erasures`.
 
 **Cost:** Such graphs take up to twice as long to decode, and have another model. Of 478 random error models 21 changed: 18 gained, by up to 4 times, and 3 lost up to 11%. Of the circuits tried,

@@ -10,7 +10,7 @@ verbs overwrote the flag.
 
 **Fix:** Each verb has its own. No other option has a variable.
 
-**Test:** `tests/test_cluster_flag.py`, of which 13 cases in 19 fail without the fix.
+**Test:** `tests/cluster/test_cluster_flag.py`, of which 13 cases in 19 fail without the fix.
 
 **Wrong guess:** that `stream delete` would delete on the wrong cluster. It is its command's last verb, so it obeyed the flag.
 

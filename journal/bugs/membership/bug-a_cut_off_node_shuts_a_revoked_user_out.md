@@ -9,7 +9,7 @@ user, since revocations came only through etcd.
 revoked and replaced certificates that they know or have heard of. Such a certificate never becomes valid again, so the sets are
 simply joined. Open connections are checked again.
 
-**Test:** `tests/test_revocation_without_etcd.py`.
+**Test:** `tests/cluster/test_revocation_without_etcd.py`.
 
 **Cost:** The report on etcd has one more field.
 

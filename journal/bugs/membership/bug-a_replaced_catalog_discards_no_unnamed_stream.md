@@ -13,7 +13,7 @@ with another history. It sets them aside, and names the stream until `recover` h
 
 **Not chosen:** Naming only streams that grew after they resumed. The intact node's stream never resumed.
 
-**Test:** `tests/test_undone_deletions.py`.
+**Test:** `tests/disks/test_undone_deletions.py`.
 
 **Cost:** A stream that was rightly deleted is named too, if a node hears of that only together with a recovery. That happens if it was deleted
 between two nodes' backups, or while a node stayed away through `recover`.

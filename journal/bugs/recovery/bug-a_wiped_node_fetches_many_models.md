@@ -10,7 +10,7 @@ sent again, for ever.
 bytes come. A transfer has 15 s for each step of progress, and one that succeeds doesn't count against the opening's minute. A
 node fetches four models at a time.
 
-**Test:** `tests/test_slow_links.py`.
+**Test:** `tests/client/test_slow_links.py`.
 
 **Cost:** An opening that has found its stream waits up to a fresh minute for the replicas.
 

@@ -17,4 +17,4 @@ directory is accepted.
 **What is left:** A copy from the middle of a run, or beside another bare file, looks like independent shots, and is added. Refusing
 every bare file that shares a point would end a documented use.
 
-**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.
+**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/results/test_stats_rows.py`.

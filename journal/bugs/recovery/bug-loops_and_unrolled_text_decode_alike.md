@@ -15,7 +15,7 @@ about 150,000, with five more causes.
 | Components that start in different passes and share errors get their parts in a pattern that two passes don't show. | The text is unrolled. |
 | Rounding put a chance of ½ to flip an observable on either side. | A constant needs ½ + 10⁻⁹. |
 
-**Test:** `tests/test_phases.py`: `test_two_loops_compile_as_their_unrolled_text`, `test_an_odd_loop_decodes_as_its_unrolled_text` and
+**Test:** `tests/decode/test_phases.py`: `test_two_loops_compile_as_their_unrolled_text`, `test_an_odd_loop_decodes_as_its_unrolled_text` and
 `test_a_stored_stream_of_an_odd_loop_resumes`. `tests/model_rules.py` now simply takes Stim's flattened text. None of those 150,000 texts differs now.
 That is evidence and no proof, since the compiler still infers a loop's period from a sample.
 

@@ -8,6 +8,6 @@
 that streams use. Other records are kept, shown as a `problem`, and merged by the next `recover`. Another cluster's `jobs/` is set
 aside with its journal.
 
-**Test:** `test_recover_brings_back_the_job_of_a_node_that_was_away` in `tests/test_job_files.py`, and `JobMemory.*`.
+**Test:** `test_recover_brings_back_the_job_of_a_node_that_was_away` in `tests/job/test_job_files.py`, and `JobMemory.*`.
 
 **Cost:** A new file, `jobs/memory`, is written whenever a job's record changes.

@@ -12,6 +12,6 @@ among those that may have lost rounds. If the cluster file still names such a ma
 A later placement on a machine that this very recovery admits is taken at once.
 
 **Test:** `Rebuild.GivesMembersTheStreamsThatAnotherHistoryHadOnAMachineThatIsGone`, `Rebuild.TakesAPlacementOnAMachineThatHasArrived`, and
-`tests/test_recover_machines.py`, which times out without the fix.
+`tests/disks/test_recover_machines.py`, which times out without the fix.
 
 **Cost:** None on a round's path.

@@ -9,4 +9,4 @@ A row with more than the last fetch may as well be from a later fetch of the sam
 
 **Test:** `tests/bugs/open/a_fetch_keeps_combined_rows.py`, expected to fail.
 
-**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.
+**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/results/test_stats_rows.py`.

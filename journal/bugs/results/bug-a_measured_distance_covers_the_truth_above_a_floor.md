@@ -9,6 +9,6 @@
 **Fix:** The interval is their whole span, unless the law also fits a third distance. It then covers both fits. If the third is a smaller one, a floor
 may still hold up the last rate, so the interval also reaches down to where the two smaller ones point.
 
-**Test:** `tests/test_analysis_claims.py`: `test_a_measured_distance_covers_the_truth_above_any_floor`, on random floors and precisions.
+**Test:** `tests/results/test_analysis_claims.py`: `test_a_measured_distance_covers_the_truth_above_any_floor`, on random floors and precisions.
 
 **Cost:** Wider intervals, above all with only two distances.

@@ -8,6 +8,6 @@
 
 **Fix:** Modules of distance 2 are in no projection and no measured distance. Λ still describes all the distances that were run.
 
-**Test:** `tests/test_analysis_claims.py`: `test_distance_two_is_in_no_projection`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_distance_two_is_in_no_projection`.
 
 **Cost:** A sweep of distances 2 to 4 projects nothing.

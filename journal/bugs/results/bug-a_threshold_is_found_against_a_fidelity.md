@@ -8,6 +8,6 @@
 
 **Fix:** Where rates fall along the key, the fit is against its inverse. Of keys that tie, one with a noise's name is taken.
 
-**Test:** `tests/test_analysis_claims.py`: `test_a_threshold_is_found_along_a_key_that_falls`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_a_threshold_is_found_along_a_key_that_falls`.
 
 **Cost:** The default key can change where two tie.

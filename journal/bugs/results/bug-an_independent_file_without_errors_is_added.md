@@ -8,4 +8,4 @@
 
 **Test:** `tests/bugs/open/an_independent_file_without_errors_is_added.py`, expected to fail.
 
-**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.
+**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/results/test_stats_rows.py`.

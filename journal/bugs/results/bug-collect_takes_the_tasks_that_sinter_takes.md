@@ -9,6 +9,6 @@ list refused.
 
 **Fix:** The spare bits are dropped, and an empty mask is none. A task that asks for no shots stays out of the workload and gets an empty result.
 
-**Test:** `tests/test_collect_identity.py`: `test_a_task_may_ask_for_no_shots_and_set_a_masks_spare_bits`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_a_task_may_ask_for_no_shots_and_set_a_masks_spare_bits`.
 
 **Cost:** A masked task's circuit is parsed once more.

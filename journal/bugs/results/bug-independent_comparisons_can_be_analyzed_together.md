@@ -10,6 +10,6 @@ both.
 **Fix:** It gets the labels of the first rule's row. If it had only some of those shots, they are labelled as the first run's, so that two snapshots
 of one directory still overlap.
 
-**Test:** `tests/test_collect_identity.py`: `test_independent_comparisons_add_up_and_copies_dont`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_independent_comparisons_add_up_and_copies_dont`.
 
 **Cost:** None.

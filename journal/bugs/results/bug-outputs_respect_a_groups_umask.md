@@ -6,6 +6,6 @@
 
 **Fix:** They are made with 666, less the umask.
 
-**Test:** `tests/test_file_commands.py`: `test_outputs_follow_the_umask`.
+**Test:** `tests/decode/test_file_commands.py`: `test_outputs_follow_the_umask`.
 
 **Cost:** None known.

@@ -18,4 +18,4 @@ A point's first row, if it has more than the tally, is still taken to include it
 
 **What failed:** Counts alone don't identify rows. Round numbers of shots with no errors agree by chance.
 
-**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.
+**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/results/test_stats_rows.py`.

@@ -11,6 +11,6 @@ come with several distances.
 
 **Tried or weighed, and dropped:** The same for keys that follow the noise. It would join distances that were run at different ratios of two noises.
 
-**Test:** `tests/test_analysis_claims.py`: `test_layouts_with_their_own_counts_of_qubits_get_the_fits_of_each_alone`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_layouts_with_their_own_counts_of_qubits_get_the_fits_of_each_alone`.
 
 **Cost:** None.

@@ -14,7 +14,7 @@ their ids. A decoder that fails after the sweep gets a warning and an empty resu
 **Tried or weighed, and dropped:** Falling back to the caller's process after any failure of a worker. A decoder that crashes would then take the
 counts with it.
 
-**Test:** `tests/test_collect_identity.py`: `test_a_decoder_may_hold_what_no_worker_can_load`,
+**Test:** `tests/sweep/test_collect_identity.py`: `test_a_decoder_may_hold_what_no_worker_can_load`,
 `test_a_decoder_that_fails_late_costs_no_other_its_counts` and `test_a_task_that_names_its_rule_is_compared_with_nothing`.
 
 **Cost:** Such a decoder has one core. One that crashes its worker costs that task the counts of all of sinter's and the custom decoders.

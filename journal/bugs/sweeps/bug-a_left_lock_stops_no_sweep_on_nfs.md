@@ -18,7 +18,7 @@ so every later sweep failed. Where there are no locks, as on NFS without its loc
 **What was weighed:** Removing the left lock once a shared lock shows that it is free. Two sweeps can both see that, and the second then removes the first's new lock.
 A lock file that anyone may write would not help with those that earlier releases leave.
 
-**Tests:** `tests/test_shared_file_systems.py`, with a stand-in for flock(2). No real NFS was at hand.
+**Tests:** `tests/sweep/test_shared_file_systems.py`, with a stand-in for flock(2). No real NFS was at hand.
 
 **A node's lock:** On NFS, a lock on a directory keeps out only its own machine's processes, so two nodes could spoil one. A node now also locks the file `control/lock`.
 It keeps the directory's lock, which is all that earlier releases look at. `test_on_nfs_another_machine_gets_no_running_nodes_directory` shows it.

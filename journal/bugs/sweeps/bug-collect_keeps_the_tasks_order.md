@@ -10,7 +10,7 @@ results.
 **Fix:** The results are built from the tasks: one for each task and decoder, in their order, and empty where there are no shots. A rule with fewer
 shots than the first gets a warning.
 
-**Test:** `tests/test_collect_identity.py`: `test_results_depend_on_no_order_name_or_earlier_call`,
+**Test:** `tests/sweep/test_collect_identity.py`: `test_results_depend_on_no_order_name_or_earlier_call`,
 `test_a_task_that_the_time_left_without_shots_has_an_empty_result` and `test_a_rule_that_has_fewer_shots_than_the_first_is_named`.
 
 **Cost:** A caller that divides by `shots` after a timed sweep must allow for 0. The first rule's row no longer comes before decoders that were named

@@ -8,6 +8,6 @@
 
 **Fix:** Every call compares those files with what it would write, mends those that differ, and syncs them and their folders.
 
-**Test:** `tests/test_collect_identity.py`: `test_the_tasks_files_are_synced_and_mended`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_the_tasks_files_are_synced_and_mended`.
 
 **Cost:** One sync for each file.

@@ -9,6 +9,6 @@
 **Fix:** It is tried on the smallest task's own model, with one shot that has no detection events. A failure there is a `seamgrid.Error` that names
 the decoder and the task.
 
-**Test:** `tests/test_collect_identity.py`: `test_a_decoder_is_tried_on_a_tasks_own_model`.
+**Test:** `tests/sweep/test_collect_identity.py`: `test_a_decoder_is_tried_on_a_tasks_own_model`.
 
 **Cost:** One more compilation of that model.

@@ -10,7 +10,7 @@ stops. Where nothing can go on, it has Slurm queue the job again, and it can now
 
 **Wrong guess:** That nodes which wait for the founding are `no_quorum`, and a missing one `unreachable`. They are `failing`, and it may be `stopped`. The first version left out all or none.
 
-**Test:** `tests/test_slurm.py`, under stand-ins. Its four cases of faults and restarts fail with the script from before the fix. It also ran once each under Slurm 22.05, on five machines that were namespaces of one: with no fault, and with the power cut on the first
+**Test:** `tests/job/test_slurm.py`, under stand-ins. Its four cases of faults and restarts fail with the script from before the fix. It also ran once each under Slurm 22.05, on five machines that were namespaces of one: with no fault, and with the power cut on the first
 machine in mid-job, on the first at the start, on another at the start, and on two others in mid-job. Each gave all 800 shots.
 
 **Cost:** A machine that fails at the start costs two minutes. If the first one fails, Slurm lists the job as cancelled.

@@ -8,6 +8,6 @@
 
 **Fix:** It moves only the files that a fetch writes, and `run.json` last, so an interrupted move goes on.
 
-**Test:** `tests/test_slurm.py`: `test_slurm_starts_afresh_among_the_users_files`.
+**Test:** `tests/job/test_slurm.py`: `test_slurm_starts_afresh_among_the_users_files`.
 
 **Cost:** The first try's copy of the workload stays where it was.

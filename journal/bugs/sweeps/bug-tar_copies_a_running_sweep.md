@@ -26,4 +26,4 @@ keeps the old file open until after the sweep, as `sinter collect` may, would lo
 Only appending while the sweep runs gives up the first promise, with thousands of rows for each point, and still needs the lease at the end.
 So the failure that remains is the one that is reported and loses nothing.
 
-**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.
+**Since then:** [labels on the shots](../../decisions/whose-shots.md) ended this, and its test is in `tests/results/test_stats_rows.py`.

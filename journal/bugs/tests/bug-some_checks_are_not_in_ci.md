@@ -9,15 +9,15 @@
 | Upgrades | Opening what each release stored | `scripts/upgrade-test`, under load |
 | Leaks over time | | `scripts/faults soak` |
 | Chains against the kernel | The grid's simulator | [100,000 windows on real units](../decoding/bug-chains_give_the_kernels_edges.md) |
-| The wheel | Its module, in `tests/test_wheel.py` | `scripts/wheel`, its bundled libraries and etcd, and Pythons after 3.11 |
-| Wrong clocks | `tests/test_job_faults.py` | |
-| Slow links | `tests/test_slow_links.py`, and the cluster's simulator | Links that lose packets |
+| The wheel | Its module, in `tests/project/test_wheel.py` | `scripts/wheel`, its bundled libraries and etcd, and Pythons after 3.11 |
+| Wrong clocks | `tests/job/test_job_faults.py` | |
+| Slow links | `tests/client/test_slow_links.py`, and the cluster's simulator | Links that lose packets |
 | Bad disks | Preloaded faults, and the cluster's simulator | |
 | Separate machines | | `scripts/faults watch` |
 
 **Fix:** The tests now build the module as the wheel has it, from the checkout's libraries, and run the Python decoder's and streams' tests on it. It is compiled for the stable ABI of 3.10, and the wheel's for that of 3.11.
 
-**Test:** `tests/test_wheel.py`.
+**Test:** `tests/project/test_wheel.py`.
 
 **Cost:** The module takes about 75 CPU seconds to compile, and two files of tests run twice.
 

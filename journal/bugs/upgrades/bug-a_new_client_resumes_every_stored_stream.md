@@ -9,7 +9,7 @@ same rounds.
 by that model's rounds, and `producer.model` is the stream's. A C++ producer counts in the rounds of the model that it gave, and the client cuts each
 of its batches again.
 
-**Test:** `tests/test_phases.py`: `test_a_stored_stream_resumes_with_its_own_model[phases]`, and
+**Test:** `tests/decode/test_phases.py`: `test_a_stored_stream_resumes_with_its_own_model[phases]`, and
 `RecuttingProducer.ResumesAStreamThatWasStoredInOtherRounds`.
 
 **Cost:** On such a stream, a C++ batch is decoded and encoded once more. It must end where a stored round does, as whole shots do, or it is refused.

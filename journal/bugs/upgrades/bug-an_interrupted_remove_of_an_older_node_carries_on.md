@@ -8,6 +8,6 @@ took it for one that never started, so the drain was skipped and the removal ref
 **Fix:** Admitting a node clears the mark, since it has caught up by then. That also keeps such a node, once upgraded, from taking a wiped disk for a new one.
 A founder is never admitted, so `has_never_come` also requires that no stream is on the node.
 
-**Test:** `Plans.TakeNoAdmittedMachineForANewOne`, `Plans.TakeNoFounderWithStreamsForOneThatNeverCame`, and `tests/test_mid_upgrade.py`, which needs `$SECOND_RELEASE`.
+**Test:** `Plans.TakeNoAdmittedMachineForANewOne`, `Plans.TakeNoFounderWithStreamsForOneThatNeverCame`, and `tests/upgrades/test_mid_upgrade.py`, which needs `$SECOND_RELEASE`.
 
 **Cost:** None.

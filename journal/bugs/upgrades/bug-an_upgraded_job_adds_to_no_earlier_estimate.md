@@ -14,7 +14,7 @@ The two travel in separate fields, so a lead of 0.3.0 can add only to the old on
 **What failed:** The first version dropped an old point without runs, and then looked it up. So a job that an earlier client submitted to upgraded nodes never ended.
 A generator that only declined an earlier lead's runs stalled the point, and let that lead end the run without its successors. It now turns such a lead away while any run is split.
 
-**Test:** `tests/test_job_upgrades.py`, and `SplitDealer.KeepsTheRunsOfAnEarlierMethodApart`.
+**Test:** `tests/upgrades/test_job_upgrades.py`, and `SplitDealer.KeepsTheRunsOfAnEarlierMethodApart`.
 
 **Cost:** The point starts again, and a timed job has only its remaining seconds for that. An earlier client sees the successor only once the run has ended.
 A built-in circuit's successor hasn't the id that a new submission gets, so an extension by a new client starts once more.

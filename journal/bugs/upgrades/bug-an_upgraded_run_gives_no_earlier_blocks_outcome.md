@@ -10,7 +10,7 @@ Where c689fd7a's seal left no such list, the observables of every block of at mo
 A block that was never saved stays unknown to a later run, as after any crash.
 The same trust gave again an outcome in c689fd7a's cursor that lacked a constant flip. That now fails with its shot.
 
-**Test:** `tests/test_sealed_programs.py`, seen failing without the fix. The seal that drops unsaved rounds leaves the same stream as a producer's, and has no test of its own.
+**Test:** `tests/devices/test_sealed_programs.py`, seen failing without the fix. The seal that drops unsaved rounds leaves the same stream as a producer's, and has no test of its own.
 
 **Cost:** A program unpacks its own state once for each batch; not timed. After a seal by c689fd7a, some sound outcomes are refused too. The updates still have them.
 

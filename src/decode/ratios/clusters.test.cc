@@ -1,4 +1,4 @@
-// tests/test_ratios.py checks the edges and the gaps themselves, against their definition.
+// tests/decode/test_ratios.py checks the edges and the gaps themselves, against their definition.
 
 #include <gtest/gtest.h>
 

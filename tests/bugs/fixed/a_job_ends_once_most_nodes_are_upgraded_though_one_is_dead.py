@@ -6,8 +6,8 @@ import time
 from common import TMP
 from harness import Cluster, wait_until
 from sweeping import SMALL, Sweep
-from test_catalog_disks import all_serve
-from test_job_upgrades import SPLIT, earlier
+from disks.test_catalog_disks import all_serve
+from upgrades.test_job_upgrades import SPLIT, earlier
 
 cluster = Cluster(TMP / "cluster")
 try:

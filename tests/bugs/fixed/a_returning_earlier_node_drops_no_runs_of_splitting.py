@@ -6,8 +6,8 @@ from common import TMP
 
 from harness import Cluster, wait_until
 from sweeping import Sweep
-from test_catalog_disks import all_serve
-from test_job_upgrades import SPLIT, earlier, runs_of, wait_for_more_runs
+from disks.test_catalog_disks import all_serve
+from upgrades.test_job_upgrades import SPLIT, earlier, runs_of, wait_for_more_runs
 
 TMP.chmod(0o755)
 cluster = Cluster(TMP / "cluster")

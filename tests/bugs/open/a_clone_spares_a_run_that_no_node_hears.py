@@ -5,7 +5,7 @@ import shutil
 from common import TMP
 from harness import Cluster, paused, wait_until
 from sweeping import Sweep
-from test_others_runs import CLOCKED, as_a_clone, streams_of
+from sweep.test_others_runs import CLOCKED, as_a_clone, streams_of
 
 cluster = Cluster(TMP / "cluster")
 cluster.up("--nodes", 1)

@@ -6,7 +6,7 @@ import time
 from common import TMP
 from harness import Cluster, paused, wait_until
 from sweeping import SMALL, Sweep
-from test_failed_shots import failed
+from results.test_failed_shots import failed
 
 cluster = Cluster(TMP / "cluster")
 cluster.up("--nodes", 1)

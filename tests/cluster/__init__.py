@@ -1,0 +1,1 @@
+"""Membership, credentials, status and the promises under faults."""

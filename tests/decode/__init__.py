@@ -1,0 +1,1 @@
+"""Models, rules and windows, in one process."""

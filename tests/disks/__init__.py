@@ -1,0 +1,1 @@
+"""Full, damaged, old and lost disks, and `recover`."""

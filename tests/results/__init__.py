@@ -1,0 +1,1 @@
+"""What sweeps write, and its analysis."""

@@ -1,0 +1,1 @@
+"""Sweeps: their noise, stop rules and surroundings."""
