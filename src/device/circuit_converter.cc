@@ -12,7 +12,8 @@ struct State {
   Bytes sweep_bits;
   Words parities;
   std::vector<uint32_t> recent_chances;
-  SG_FIELDS(fingerprint, converted, recent, sweep_bits, parities, recent_chances)
+  LeakWatch::State leaks;
+  SG_FIELDS(fingerprint, converted, recent, sweep_bits, parities, recent_chances, leaks)
 };
 
 /// The last round that a slot describes.
@@ -96,7 +97,8 @@ void CircuitConverter::check_row_width(uint64_t width) const {
               width, length_ == kEndless ? "a loop's" : fmt::format("a shot's {}", in_shot_));
 }
 
-ByteView CircuitConverter::take(const Measurements& piece) {
+ByteView CircuitConverter::take(const Measurements& piece, const Outbox& outbox, Round length,
+                                uint64_t lookahead) {
   check_takes_any();
   const bool starts_shot = taken() == 0 && !piece.bits.empty();
   if (!piece.sweep_bits.empty()) {
@@ -114,7 +116,10 @@ ByteView CircuitConverter::take(const Measurements& piece) {
   }
   if (!soft_ && !piece.flip_probabilities.empty())
     throw Error("only a device that was opened for soft readout takes flip probabilities");
-  if (soft_) soft_->put(tape_.held(), piece.bits.size(), piece.flip_probabilities);
+  if (soft_) {
+    soft_->put(tape_.held(), piece.bits.size(), piece.flip_probabilities);
+    soft_->check(tape_.held() + piece.bits.size(), outbox.next().round_in_shot, length, lookahead);
+  }
   tape_.append(piece.bits);
   ByteView rows = piece.sweep_bits;
   if (starts_shot) take_sweep_bits(rows);
@@ -127,7 +132,7 @@ void CircuitConverter::take_sweep_bits(ByteView& rows) {
 }
 
 void CircuitConverter::append(const Measurements& piece, Outbox& outbox) {
-  ByteView sweep_rows = take(piece);
+  ByteView sweep_rows = take(piece, outbox, length_, steps_.endless_lookahead());
   while (taken() != 0 && convert(length_, steps_.endless_lookahead(), outbox)) take_sweep_bits(sweep_rows);
 }
 
@@ -140,7 +145,7 @@ void CircuitConverter::end_shot(const Measurements& rest, Outbox& outbox) {
                 in_shot_);
   }
   const Round length = length_ == kEndless ? steps_.length_of(total) : length_;
-  take(rest);
+  take(rest, outbox, length, 0);
   if (length_ == kEndless) convert(kEndless, steps_.endless_lookahead(), outbox);
   SG_CHECK(convert(length, 0, outbox));
 }
@@ -192,7 +197,8 @@ std::function<void()> CircuitConverter::checkpoint() {
 
 Bytes CircuitConverter::state() const {
   return pack(State{steps_.fingerprint(), converted_, tape_.recent(), sweep_bits_, parities_,
-                    soft_ ? soft_->recent() : std::vector<uint32_t>()});
+                    soft_ ? soft_->recent() : std::vector<uint32_t>(),
+                    soft_ ? soft_->leaks() : LeakWatch::State()});
 }
 
 void CircuitConverter::check_is_own(ByteView state, const Extent& last) const {
@@ -207,7 +213,7 @@ void CircuitConverter::restore(ByteView bytes, const Extent& last) {
   converted_ = state.converted;
   if (!refusal_.empty()) return;
   tape_ = Tape(steps_.lookback(), state.recent);
-  if (soft_) soft_->restore(state.recent_chances);
+  if (soft_) soft_->restore(state.recent_chances, std::move(state.leaks));
   sweep_bits_ = std::move(state.sweep_bits);
   parities_ = std::move(state.parities);
   if (parities_.size() != all_observables_.size() ||

@@ -37,7 +37,8 @@ class CircuitConverter final : public Converter {
  private:
   void check_takes_any() const;
   /// Puts the piece on the tape. Returns the sweep bits of the shots after the one that is then under way.
-  ByteView take(const Measurements& piece);
+  /// The shot's `length` and `lookahead` are those that it will be converted with.
+  ByteView take(const Measurements& piece, const Outbox& outbox, Round length, uint64_t lookahead);
   void take_sweep_bits(ByteView& rows);
   /// Gives the shot's whole rounds whose start so many measurements follow. Returns whether that ends it.
   bool convert(Round length, uint64_t lookahead, Outbox& outbox);

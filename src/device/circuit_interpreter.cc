@@ -13,14 +13,18 @@ struct Shot {
   Words prediction;
   Words final;
   Words observables;
-  SG_FIELDS(prediction, final, observables)
+  bool has_choices = false;  ///< For `check_edges_suffice`.
+  SG_FIELDS(prediction, final, observables, has_choices)
 };
 static_assert(3 * (kMaxObservables / 64 * 9) + 64 + DeviceStream::kMaxState <= kMaxCursorState);
 
 class CircuitInterpreter final : public Interpreter {
  public:
-  CircuitInterpreter(const Model& model, std::function<bool(Round)> moves_recs)
-      : model_(model), moves_recs_(std::move(moves_recs)), words_(model.observables(0).size()) {}
+  CircuitInterpreter(const Model& model, std::function<bool(Round)> moves_recs, bool has_choices)
+      : model_(model),
+        moves_recs_(std::move(moves_recs)),
+        words_(model.observables(0).size()),
+        shot_{.has_choices = has_choices} {}
 
   void check(const Reading& reading) const override {
     const auto is_sound = [&](const EdgeChange& change) { return change.bits.size() == words_; };
@@ -54,12 +58,15 @@ class CircuitInterpreter final : public Interpreter {
       for (size_t i = 0; i < words_; i++)
         shot_.observables[i] = (last->parities[i] ^ shot_.prediction[i]) & shot_.final[i];
     }
-    std::tie(update.prediction, update.final, update.observables) = shot_.fields();
+    std::tie(update.prediction, update.final, update.observables) =
+        std::tie(shot_.prediction, shot_.final, shot_.observables);
   }
 
   Bytes state() const override { return pack(shot_); }
   void restore(ByteView state) override {
+    const bool has_choices = shot_.has_choices;
     shot_ = unpack<Shot>(state);
+    shot_.has_choices |= has_choices;
     for (const Words* words : {&shot_.prediction, &shot_.final, &shot_.observables}) {
       if (words->size() != words_) throw Error("its cursor is malformed");
     }
@@ -72,11 +79,29 @@ class CircuitInterpreter final : public Interpreter {
   Shot shot_;
 };
 
+bool tells_of_choices(ByteView cursor_state) try {
+  const auto saved = unpack<SavedState>(cursor_state);
+  return saved.format == kFormat && unpack<Shot>(saved.interpreter).has_choices;
+} catch (const Error&) {
+  return false;  // It isn't a circuit's device's.
+}
+
 }  // namespace
 
 std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model,
-                                                      std::function<bool(Round)> moves_recs) {
-  return std::make_unique<CircuitInterpreter>(model, std::move(moves_recs));
+                                                      std::function<bool(Round)> moves_recs,
+                                                      bool has_choices) {
+  return std::make_unique<CircuitInterpreter>(model, std::move(moves_recs), has_choices);
+}
+
+void check_edges_suffice(const Model& model, ByteView cursor_state) {
+  if (model.steering() != Steering::kWeights) return;
+  // An earlier release's cursor doesn't tell, and a noiseless result's choice doesn't show in the model.
+  const auto has_rivals = [](const RoundKind& kind) { return !kind.rivals.empty(); };
+  if (std::ranges::none_of(model.kinds(), has_rivals) && !tells_of_choices(cursor_state)) return;
+  throw Error(
+      "the stream's flip probabilities choose which observables some edges flip, and only its device knows "
+      "them: open it with `open_device`");
 }
 
 }  // namespace seamgrid::device

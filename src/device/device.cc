@@ -40,11 +40,12 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
     device::check_length_is_clear(options.cluster, options.stream, model, wanted,
                                   device::detectors_in_pass(circuit), device::detectors_after_loop(circuit),
                                   /*is_circuit=*/true);
+    const bool has_choices = soft && soft->readout().has_choices();
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);
     converter->refuse_more(flaw);
     return std::make_unique<device::Core>(decoded, options, std::move(converter),
-                                          device::make_circuit_interpreter(model, moves_recs));
+                                          device::make_circuit_interpreter(model, moves_recs, has_choices));
   };
   if (!soft_dem)
     return open(model, for_the_circuit([&] { return device::ShotSteps(circuit, model, length); }), nullptr);
@@ -78,8 +79,16 @@ Device::Device(std::string_view circuit, const Model& model, const DeviceOptions
                bool keeps_windows)
     : DeviceStream(make_core(circuit, model, options, rounds_per_shot.value_or(ShotLength::of(model)),
                              soft_dem, keeps_windows)) {
-  if (soft_dem)
-    core_->with_converter<CircuitConverter>([&](auto& converter) { converter.soft()->suit(this->model()); });
+  if (!soft_dem) return;
+  const bool has_choices = core_->with_converter<CircuitConverter>([&](auto& converter) {
+    converter.soft()->suit(this->model(), keeps_windows);
+    return converter.soft()->readout().has_choices();
+  });
+  // A plain consumer learns that from the cursor, so it is saved before any round.
+  if (has_choices) {
+    confirm(state());
+    flush_cursor(kNoTimeout);
+  }
 }
 
 std::optional<Refusal> Device::append_measurements(const Measurements& piece, Duration timeout) {

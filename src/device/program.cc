@@ -86,13 +86,19 @@ ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
     : DeviceStream(make_core(program.compiled_, program.model_to_run(), options)),
       program_(program.compiled_),
       in_use_(program) {
-  if (program.noise_) set_noise(program);
+  if (program.noise_) use_noise(program);
   core_->convert_again<ProgramConverter>(std::mem_fn(&ProgramConverter::give_ready_rounds));
 }
 
 void ProgramRun::set_noise(const Program& program) {
   if (program.compiled_ != program_)
     throw Error("that is another program; get new noise from this run's by `with_noise`");
+  core_->with_converter<ProgramConverter>(
+      [&](auto& converter) { converter.check_suits_shot(program.noise_.get()); });
+  use_noise(program);
+}
+
+void ProgramRun::use_noise(const Program& program) {
   const Model noisy =
       program.noise_ ? revised_if_needed(program.noise_->model.with_windowing(model().windowing())) : model();
   core_->use_model(noisy, [&](device::Converter& converter) {

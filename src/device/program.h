@@ -57,7 +57,8 @@ class ProgramRun final : public DeviceStream {
   [[nodiscard]] std::optional<Refusal> append(std::string_view block, const Measurements& measurements,
                                               Duration timeout = kNoTimeout);
   /// The windows that aren't yet whole are decoded by the noise of this program, which came from the run's
-  /// own by `with_noise`. On a cluster it waits until that is saved, and throws as `Client`'s methods do.
+  /// own by `with_noise`. Within a shot, it may not kill or heal a check of a block that the shot has had. On
+  /// a cluster it waits until that is saved, and throws as `Client`'s methods do.
   void set_noise(const Program& program);
   /// With the noise that is in use.
   Program program() const;
@@ -67,6 +68,9 @@ class ProgramRun final : public DeviceStream {
   std::optional<bool> outcome(uint32_t observable) const;
 
  private:
+  /// Without the checks, so that a run opens with any noise, and can be read and sealed.
+  void use_noise(const Program& program);
+
   const std::shared_ptr<const device::CompiledProgram> program_;
   Program in_use_;  ///< Guarded as the converter is.
 };

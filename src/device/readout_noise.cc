@@ -62,6 +62,7 @@ class Scanner {
   void add_result(int64_t measurement, const Instruction& each) {
     Misreading& result = found_[measurement];
     result.line = each.line;
+    result.is_padding = each.gate->sort == Sort::kPad;
     if (const auto held = tracer_.results().find(measurement); held != tracer_.results().end())
       set_flipped(held->second, result);
     if (each.gate->sort != Sort::kHeraldedNoise && !each.arguments.empty()) result.chance = each.arguments[0];

@@ -13,7 +13,8 @@ struct Misreading {
   double chance = 0;
   /// Whether that is a flip's, and a likelier flip comes just before. Then either may be meant.
   bool is_ambiguous = false;
-  uint32_t line = 0;  ///< Of its measurement.
+  bool is_padding = false;  ///< Then the circuit fixes its value.
+  uint32_t line = 0;        ///< Of its measurement.
 };
 
 /// By measurement of a shot of the circuit, in which no `rec` is before the first.

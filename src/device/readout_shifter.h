@@ -13,6 +13,7 @@ class ReadoutShifter final : public Shifter {
   /// For shots of the model's source length. It is steered, and the kernel's need not be.
   ReadoutShifter(SoftReadout readout, const Model& model);
 
+  const SoftReadout& readout() const { return readout_; }
   /// After the batch's last window. The batch has whole shots in one window.
   /// `chances` has a row for each, and must last until it has run.
   void start(kernel::State& state, const float* chances);

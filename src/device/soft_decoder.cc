@@ -16,7 +16,7 @@ namespace {
 
 /// Whether the chances may act on more than start weights.
 bool needs_items(const device::SoftReadout& readout, const Model& hard) {
-  return readout.shifts_offers() || !readout.chosen_observables().empty() ||
+  return readout.shifts_offers() || readout.has_choices() ||
          segment_at(hard.windowing(), hard.source_length(), 0).end != hard.source_length();
 }
 
@@ -37,7 +37,8 @@ SoftDecoder::SoftDecoder(const device::SoftReadout& readout, const Model& hard, 
   if (const std::optional<std::string>& flaw = readout.flaw()) throw Error("the circuit: {}", *flaw);
   if (makes_items) {
     tape_ = std::make_unique<device::SoftTape>(readout);
-    if (!readout.chosen_observables().empty()) changes_.resize(length_);
+    tape_->suit(model(), /*keeps_windows=*/false);
+    if (readout.has_choices()) changes_.resize(length_);
     return;
   }
   const Model steered = readout.steer(hard, rule);
@@ -57,7 +58,14 @@ void SoftDecoder::add_shot(ByteView detectors, std::span<const Number> chances) 
   SG_CHECK(chances.size() == measurements_ && detectors_ <= 8 * detectors.size() &&
            shots_.size() < batch_size_);
   const size_t first = shots_.size() * measurements_;
-  device::copy_flip_chances(chances, room_in(chances_, first + measurements_) + first);
+  const std::span<float> own(room_in(chances_, first + measurements_) + first, measurements_);
+  device::copy_flip_chances(chances, own.data());
+  if (tape_) {
+    tape_->put(0, measurements_, own);
+    tape_->check(measurements_, 0, length_, 0);
+  } else {
+    shifter_->readout().check_heeded(own, 0, length_, 0);
+  }
   shots_.push_back(detectors);
   // The next batch's probably follow, and reading them from memory would take as long as decoding.
   const auto end = std::bit_cast<uintptr_t>(chances.data() + chances.size());

@@ -30,7 +30,7 @@ class SoftDecoder {
   size_t batch_size() const { return batch_size_; }
 
   /// Takes packed bits, which must last until then, and a float or a double for each of the `measurements`.
-  /// Throws `Error` unless each is from 0 to ½.
+  /// Throws `Error` unless each is from 0 to ½, and all can be decoded as they are given.
   template <class Number>
   void add_shot(ByteView detectors, std::span<const Number> chances);
 

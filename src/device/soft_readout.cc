@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstring>
 #include <numeric>
+#include <ranges>
 
 #include "base/error.h"
 #include "decode/leaks.h"
@@ -80,6 +81,24 @@ Model SoftReadout::steer(const Model& model, Rule rule, bool keeps_windows) cons
   return chained(std::move(all));
 }
 
+void SoftReadout::check_heeded(std::span<const float> chances, Round round, Round shot_length,
+                               uint64_t lookahead) const {
+  constexpr float kNegligible = 1e-9F;  // A model leaves out such errors too.
+  while (has_edgeless_ && !chances.empty() && chances.size() >= lookahead) {
+    for (const uint32_t result : plans_[folding_.slot(round, shot_length)].edgeless) {
+      if (result >= chances.size() || chances[result] <= kNegligible) continue;
+      throw Error(
+          "measurement {} of the shot has the flip probability {}, but the circuit reads it without noise, "
+          "so "
+          "the model has no edge for it. Give the circuit its mean readout noise, or give 0 if the result is "
+          "certain",
+          steps_.measurements_before(round, shot_length) + result, chances[result]);
+    }
+    chances = chances.subspan(std::min<size_t>(chances.size(), steps_.at(round, shot_length).measurements));
+    if (++round == shot_length) round = 0;
+  }
+}
+
 void copy_flip_chances(std::span<const float> given, float* out) {
   copy_checked<float __attribute__((vector_size(16)))>(given, out);
 }
@@ -102,8 +121,10 @@ class SoftReadout::Planner {
     std::map<SlabEdge, Sources> by_edge;
     std::map<std::pair<Round, uint32_t>, Sources> by_backer;
     std::map<std::pair<SlabEdge, uint32_t>, Words> rivals;  // By edge and measurement: its `flips`.
+    std::vector<RoundPlan> plans(length);
     for (uint32_t measurement = 0; measurement < results_.size(); measurement++) {
       const auto [edges, flips] = edges_of(measurement, finder);
+      if (edges.empty()) note_edgeless(measurement, plans);
       if (!edges.empty() && !std::ranges::equal(flips, model_.observables(0)))
         rivals[{edges[0], measurement}] = flips;
       for (const SlabEdge edge : edges) {
@@ -119,7 +140,6 @@ class SoftReadout::Planner {
             backing != 0 || (part_of(edge) == Part::kHeralds && results_[measurement].chance != 0);
       }
     }
-    std::vector<RoundPlan> plans(length);
     for (const auto& [edge, sources] : by_edge) {
       EdgeChoice choice = finder.choice_of(edge);
       for (const uint32_t measurement : sources.measurements) {
@@ -196,6 +216,16 @@ class SoftReadout::Planner {
     if (!readout_.flaw_)
       readout_.flaw_ =
           fmt::format("line {}: a result can't be soft, since {}", results_[measurement].line, what);
+  }
+
+  void note_edgeless(uint32_t measurement, std::vector<RoundPlan>& plans) {
+    // The first can mislead no decoder, and the second can't be wrong.
+    if (results_[measurement].detectors.empty() || results_[measurement].is_padding) return;
+    const auto start_of = [&](Round round) { return readout_.steps_.measurements_before(round, length_); };
+    const Round round = *std::ranges::partition_point(
+        std::views::iota(Round{0}, length_), [&](Round each) { return start_of(each + 1) <= measurement; });
+    plans[round].edgeless.push_back(measurement - start_of(round));
+    readout_.has_edgeless_ = true;
   }
 
   ResultEdges::Found edges_of(uint32_t measurement, const ResultEdges& finder) {

@@ -61,6 +61,11 @@ class SoftReadout {
   bool shifts_offers() const { return shifts_offers_; }
   /// The same graph, for rounds that hold the plans' items. Throws `Error` if the rule can't decode that.
   Model steer(const Model& model, Rule rule, bool keeps_windows = false) const;
+  /// Throws `Error` if a result that no edge stands for has a chance, which would be ignored. The `chances`
+  /// start with this round's step, and may run on into later shots. It spares each round whose start fewer
+  /// than `lookahead` of them follow.
+  void check_heeded(std::span<const float> chances, Round round, Round shot_length, uint64_t lookahead) const;
+  Round shot_length() const { return shot_length_; }
   const ShotSteps& steps() const { return steps_; }
   /// The most measurements of earlier steps that a round reads.
   uint32_t lookback() const { return lookback_; }
@@ -72,6 +77,7 @@ class SoftReadout {
   }
   /// The observables that any of those may flip. It has no words if there are none.
   const Words& chosen_observables() const { return chosen_observables_; }
+  bool has_choices() const { return !chosen_observables_.empty(); }
   Reader reader() const { return {others_.data(), tables_.data()}; }
 
  private:
@@ -79,6 +85,7 @@ class SoftReadout {
   struct RoundPlan {
     Plan items;
     std::vector<EdgeChoice> choices;
+    std::vector<uint32_t> edgeless;  ///< The results of its step that flip detectors, but shift no edge.
     bool operator==(const RoundPlan&) const = default;
   };
 
@@ -86,6 +93,7 @@ class SoftReadout {
   Round shot_length_;
   std::optional<std::string> flaw_;
   bool shifts_offers_ = false;
+  bool has_edgeless_ = false;
   uint32_t lookback_ = 0;
   Folding folding_;
   Words chosen_observables_;

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/pack.h"
+#include "device/circuit_interpreter.h"
 #include "offline/shot_tracker.h"
 #include "offline/stream_gaps.h"
 #include "python/streams.h"
@@ -60,6 +61,7 @@ ShotTotal total_in(const roundlog::SavedCursor& cursor, const Model& model, std:
   const size_t width = (model.observable_count() + 7) / 8;
   const ByteView state = cursor.state.view();
   const Position& at = cursor.progress.position;
+  device::check_edges_suffice(model, state);
   if (cursor.is_bare || state.empty()) {
     if (at.round_in_shot == 0) return {};
     throw Error(

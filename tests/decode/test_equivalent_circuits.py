@@ -100,6 +100,7 @@ def test_every_spelling_has_the_same_soft_edges(seed: int) -> None:
     circuit = code.circuit()
     events = circuit.compile_detector_sampler(seed=seed).sample(20)
     chances = 0.5 * np.random.default_rng(seed).random((20, circuit.num_measurements)) ** 6
+    chances *= code.noisy_results()
     wanted = soft_edges(circuit, events, chances)
     others = [circuit.flattened(), circuit.flattened().with_inlined_feedback()]
     for other in others + [replace(code, flip=flip).circuit() for flip in FLIPS]:
@@ -115,6 +116,7 @@ def test_devices_of_any_length_agree_with_stim_and_the_decoder(seed: int) -> Non
         lengths += [(seamgrid.Model.from_stim_circuit(longer).rounds, longer), (seamgrid.ENDLESS, longer)]
     for length, true in lengths:
         record = Record(true, 12 + 2000 // true.num_measurements * 5)
+        record.chances[:, np.flatnonzero(~code.noisy_results())] = 0
         hard, soft = (
             seamgrid.Device(code.circuit(), rounds_per_shot=length, soft_readout=each)
             for each in (False, True)

@@ -96,15 +96,17 @@ def test_a_flip_is_replaced_whatever_idle_gates_follow_its_measurement() -> None
     check_alike(circuit, circuit + stim.Circuit("H 1 3 5 8 10 12 15 17 19"))
 
 
-def test_a_result_without_an_edge_shifts_none() -> None:
+def test_a_result_without_an_edge_takes_no_chance() -> None:
     """Its detectors are two rounds apart, and no error has both."""
     circuit = echoed_repetition_code(30)
     events = circuit.compile_detector_sampler(seed=1).sample(100)
     own = np.zeros((100, circuit.num_measurements))
-    own[:, -3:] = P
-    erased = own.copy()
-    erased[:, :50] = 0.5
-    assert soft_edges(circuit, events, erased) == soft_edges(circuit, events, own)
+    own[:, -5:] = P
+    hard = Decoder(circuit).decode_to_edges_array
+    assert soft_edges(circuit, events, own) == [hard(row).tolist() for row in events]
+    for erased in 0.5 * np.eye(circuit.num_measurements)[:50]:
+        with pytest.raises(seamgrid.Error, match="no edge"):
+            soft_edges(circuit, events[:1], own[:1] + erased)
 
 
 @pytest.mark.parametrize(
@@ -163,6 +165,7 @@ def test_the_pieces_of_a_sure_result_offer_each_other_nothing() -> None:
 @pytest.mark.parametrize("endless", [False, True])
 def test_a_device_shifts_offers_and_widens_windows_as_decode_batch_does(endless: bool) -> None:
     record = Record(twin_codes(3, 2500), 2)
+    record.chances[:, -6:] = 0  # These results have no noise.
     device = Device(
         twin_codes(3, 40 if endless else 2500),
         soft_readout=True,

@@ -87,8 +87,10 @@ def test_a_device_goes_on_in_mid_shot(cluster_file: Path, name: str) -> None:
     device = sg.Cluster(cluster_file).open_device(stream, circuit, **options)
     assert device.position.shot == 1
     rest = bits[shots.shape[1] + device.position.measurement :]
+    chances = np.full(shots.shape, 0.1)
+    chances[:, :8] = chances[:, -6:] = 0  # Some circuits have no noise on these.
     device.append_measurements(
-        rest, **{"flip_probabilities": np.full(len(rest), 0.1)} if "soft_readout" in options else {}
+        rest, **{"flip_probabilities": chances.ravel()[-len(rest) :]} if "soft_readout" in options else {}
     )
     device.close()
     updates = list(device)

@@ -15,7 +15,8 @@ struct State {
   uint64_t held = 0;
   Bytes tape;
   bool has_best_effects = false;
-  SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape, has_best_effects)
+  std::map<uint32_t, uint64_t> dead_checks;
+  SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape, has_best_effects, dead_checks)
 };
 
 }  // namespace
@@ -24,6 +25,7 @@ ProgramConverter::ProgramConverter(std::shared_ptr<const CompiledProgram> progra
     : program_(std::move(program)),
       order_(program_->cover.order),
       code_(program_->model),
+      own_dead_checks_(find_dead_checks(program_->cover, program_->model)),
       tape_(program_->lookback),
       noted_until_(program_->observables) {}
 
@@ -45,8 +47,21 @@ void ProgramConverter::check(BlockId block, const Measurements& piece) const {
                 piece.sweep_bits.size());
 }
 
+void ProgramConverter::check_suits_shot(const NewNoise* noise) const {
+  for (const auto& [block, before] : shot_.dead_checks) {
+    if (dead_checks(noise)[block] == before) continue;
+    throw Error(
+        "noise can't kill or heal a check of block \"{}\" within a shot. Finish or seal the shot with the "
+        "noise "
+        "that it had, or give the dead check a block of its own",
+        order_.names[block]);
+  }
+}
+
 void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& outbox) {
   check(block, piece);
+  check_suits_shot(noise_.get());  // The run may have been opened with other noise than its shot had.
+  shot_.dead_checks.try_emplace(block, dead_checks(noise_.get())[block]);
   tape_.append(piece.bits);
   if (shot_.taken++ == 0) shot_.sweep_bits.assign(piece.sweep_bits.begin(), piece.sweep_bits.end());
   shot_.path.push_back(block);
@@ -190,7 +205,8 @@ Bytes ProgramConverter::state() const {
                     shot_.sweep_bits,
                     tape_.held(),
                     tape_.recent(tape_.held()),
-                    shot_.has_best_effects});
+                    shot_.has_best_effects,
+                    shot_.dead_checks});
 }
 
 void ProgramConverter::check_is_own(ByteView state, const Extent& /*last*/) const {
@@ -206,11 +222,13 @@ void ProgramConverter::restore(ByteView bytes, const Extent& last) {
            state.round,
            std::move(state.parities),
            std::move(state.sweep_bits),
-           state.has_best_effects};
+           state.has_best_effects,
+           std::move(state.dead_checks)};
   bool is_sound =
       !state.path.empty() && state.path[0] < order_.next.size() && state.held <= 8 * state.tape.size();
   for (size_t use = 1; is_sound && use < state.path.size(); use++)
     is_sound = order_.next[state.path[use - 1]].find(state.path[use]) != BlockPath::npos;
+  is_sound &= shot_.dead_checks.lower_bound(order_.next.size()) == shot_.dead_checks.end();
   if (!is_sound || shot_.taken < state.path.size() || shot_.parities.size() > state.path.size() ||
       shot_.round > order_.rounds_in(shot_.path))
     throw Error("its last note is malformed");

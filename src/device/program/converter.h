@@ -13,7 +13,10 @@ class ProgramConverter final : public Converter {
 
   /// As in `ProgramRun`. If it throws `Error`, nothing changes.
   void append(BlockId block, const Measurements& piece, Outbox& outbox);
-  /// For the rounds that it gives from now on. Null is the program's own.
+  /// Throws `Error` if this noise kills or heals a check in a block that the shot under way has had. A window
+  /// has one model, so some of its rounds would get the wrong one. Null is the program's own.
+  void check_suits_shot(const NewNoise* noise) const;
+  /// For the rounds that it gives from now on.
   void set_noise(std::shared_ptr<const NewNoise> noise) { noise_ = std::move(noise); }
   /// Gives each round that has its context. A `state` may lack some, if a batch ended within a block.
   void give_ready_rounds(Outbox& outbox);
@@ -47,9 +50,13 @@ class ProgramConverter final : public Converter {
     Bytes sweep_bits;
     /// The best effects suit only each other, so a shot that c689fd7a began gets none.
     bool has_best_effects = true;
+    std::map<uint32_t, uint64_t> dead_checks;  ///< Of each block that it has had, as they were then.
   };
 
   void check(BlockId block, const Measurements& piece) const;
+  const DeadChecks& dead_checks(const NewNoise* noise) const {
+    return noise != nullptr ? noise->dead_checks : own_dead_checks_;
+  }
   void set_noted_until(BlockId block, Round round);
   /// Gives the next round the readings of the blocks that start by then, or of `all`.
   void note_blocks(bool all, Outbox& outbox);
@@ -60,6 +67,7 @@ class ProgramConverter final : public Converter {
   const std::shared_ptr<const CompiledProgram> program_;
   const BlockGraph& order_;
   const SteeringCode code_;
+  const DeadChecks own_dead_checks_;
   std::shared_ptr<const NewNoise> noise_;
   Tape tape_;
   Shot shot_;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "base/hash.h"
+#include "base/pack.h"
+#include "model/hubs.h"
 #include "rounds/named_model.h"
 #include "rounds/steering.h"
 
@@ -62,6 +65,18 @@ Kinds evened_out(const CompiledProgram& program, Kinds kinds) {
 
 }  // namespace
 
+DeadChecks find_dead_checks(const Cover& cover, const Model& model) {
+  DeadChecks hashes(cover.blocks.size());
+  for (const Cover::Place& at : cover.places()) {
+    const RoundKind& kind = model.kind(at.slot(), kEndless);
+    uint64_t& hash = hashes[at.block()];
+    for (EdgeIndex edge = 0; edge < kind.first_absent(); edge++) {
+      if (kind.edges[edge].weight <= kNearlyFree) hash = checksum(pack(std::tuple(at.slot(), edge)), hash);
+    }
+  }
+  return hashes;
+}
+
 NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_ptr<ParsedBlock>> blocks,
                         const ErrorModelOf& error_model_of) {
   Cover cover = program.cover;
@@ -100,7 +115,7 @@ NewNoise find_new_noise(const CompiledProgram& program, std::vector<std::shared_
             "the new noise takes an error that flips no detector across 0.5. Give that a block of its own");
       auto changes = find_changes(cover, program.frames, program.effects, effects);
       if (std::ranges::all_of(changes, std::ranges::empty) || waits_long_enough(program.effects, effects))
-        return {std::move(blocks), model, std::move(changes)};
+        return {std::move(blocks), model, std::move(changes), find_dead_checks(cover, model)};
     }
   }
   throw Error(

@@ -1,4 +1,7 @@
-"""A check that `set_noise` heals in mid-window costs no more than in a decoder. CONTROL=1 never heals it."""
+"""A check that `set_noise` heals in mid-window costs no more than in a decoder, or is refused.
+
+CONTROL=1 never heals it.
+"""
 
 import os
 
@@ -29,7 +32,11 @@ run = program.open()
 for shot in bits:
     for k, piece in enumerate(np.split(shot, cuts)):
         if k in noises:
-            run.set_noise(noises[k])
+            try:
+                run.set_noise(noises[k])
+            except seamgrid.Error as error:
+                assert k == HEALED and "within a shot" in str(error), error
+                raise SystemExit(0) from None
         run.append(ORDER[k], piece)
 run.close()
 own = (np.array([update.prediction for update in run if update.completes_shot]) != flips).sum()

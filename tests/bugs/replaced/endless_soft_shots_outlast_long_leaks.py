@@ -1,4 +1,7 @@
-"""An endless soft shot outlasts a leak of 3,000 rounds, as a whole one does. CONTROL=1 leaks for 200."""
+"""An endless soft shot outlasts a leak of 3,000 rounds, as a whole one does, or is refused.
+
+CONTROL=1 leaks for 200.
+"""
 
 import os
 
@@ -30,6 +33,9 @@ def is_wrong(**windows):
 
 if is_wrong(core=0):
     raise RuntimeError("the whole shot is wrong too")
-assert not is_wrong(rounds_per_shot=seamgrid.ENDLESS), (
-    "the windows make a logical error that the whole shot doesn't"
-)
+try:
+    wrong = is_wrong(rounds_per_shot=seamgrid.ENDLESS)
+except seamgrid.Error as error:
+    assert last - FIRST > 256 and "leaked" in str(error), error
+else:
+    assert not wrong, "the windows make a logical error that the whole shot doesn't"
