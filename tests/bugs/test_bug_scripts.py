@@ -1,4 +1,7 @@
-"""Each script in bugs/open shows a known issue by an assertion. Those in fixed and replaced must pass."""
+"""Each script in bugs/open shows a known issue by an assertion, and each in limits a method's limit.
+
+Those in fixed and replaced must pass.
+"""
 
 import os
 import re
@@ -11,7 +14,7 @@ import pytest
 
 from harness import RELEASES, release
 
-BUGS = Path(__file__).with_name("bugs")
+BUGS = Path(__file__).parent
 TIME_LIMIT_S = 900
 
 
@@ -20,7 +23,8 @@ class BrokenPromise(Exception):
 
 
 KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", raises=BrokenPromise)
-FOLDERS = {"open": [KNOWN], "fixed": [], "replaced": []}
+LIMIT = pytest.mark.xfail(reason="a method's limit, which the manual states", raises=BrokenPromise)
+FOLDERS = {"open": [KNOWN], "limits": [LIMIT], "fixed": [], "replaced": []}
 if "SEAMGRID_QUIET_MACHINE" in os.environ:
     FOLDERS["timed"] = [KNOWN]  # They compare lags and shares of the cores.
     FOLDERS["timed/fixed"] = []

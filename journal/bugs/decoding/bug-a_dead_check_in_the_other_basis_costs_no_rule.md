@@ -29,4 +29,4 @@ A flat toll of 4 did as well, but cost a tenth where other checks were wrong 30%
 
 **What remains:** In a Z memory of distance 3 at 0.02%, with an X check of weight two dead, the default rule makes 74 errors where plain PyMatching makes 15, and correlated PyMatching 126. No toll that we tried changed that.
 The dead check leads to the boundary in time for nothing. So its part explains an edge to that check by a likelier one to the boundary, and that wrong edge backs two others.
-Only guides that weigh both explanations could help, and no rule has those. `tests/bugs/open/a_dead_check_at_the_boundary_misleads_no_guide.py` shows it.
+Only guides that weigh both explanations could help, and no rule has those. `tests/bugs/limits/a_dead_check_at_the_boundary_misleads_no_guide.py` shows it.

@@ -35,4 +35,4 @@ But two surface codes with all checks dead made 1.45 and 1.69 times the errors u
 
 **Why it stays.** Both attempts were undone. Without them we make about matching's errors, and with them some circuits make far more. A sound fix would merge a dead check's detectors in each window, where the rounds and the shot's own weights are known.
 
-**Tests.** The script and `two_dead_end_checks_cost_no_more_than_before`, in `tests/bugs/open`. `pooling_favours_no_boundary_over_a_dead_neighbour` guards against the first attempt's mistake.
+**Tests.** The script and `two_dead_end_checks_cost_no_more_than_before`, in `tests/bugs/limits`. `pooling_favours_no_boundary_over_a_dead_neighbour` guards against the first attempt's mistake.

@@ -19,4 +19,4 @@ A table of syndromes would have 0.024 and 0.004, so no rule is near the best on 
 The second became 2,393, 2,236, 2,261 and 2,213. That gain wasn't taken. It changes those models' edges under the names of rules whose rows sinter adds up across releases, and would leave ten times a table's errors.
 A fix must choose an edge's observables for each shot, by the other edges. A correction that is only edges can't say that.
 
-The script is in `tests/bugs/open`.
+The script is in `tests/bugs/limits`.

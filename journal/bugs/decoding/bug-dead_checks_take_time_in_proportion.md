@@ -10,4 +10,4 @@ PyMatching is slower still: 18 s for our 0.2, on 2,000 shots of a repetition cod
 **What was weighed:** We guessed that forming blossoms took the time, which could be spared without changing an edge. A profile gave it a tenth. The rest is spread over flooding, surveys and changes of rate, so it would take a matcher that treats a free path as one vertex.
 Going back to union-find makes 25 times the errors, which is worse.
 
-**Test:** The script of this name in `tests/bugs/open`.
+**Test:** The script of this name in `tests/bugs/limits`.

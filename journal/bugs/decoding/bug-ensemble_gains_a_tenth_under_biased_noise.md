@@ -18,4 +18,4 @@
 We then summed whole classes of errors, which no decoder can beat, keeping the likeliest 1,600 partial syndromes. That takes about a tenth of a second for a shot, and makes 426 errors on the test's.
 So the limit can be met on those shots, but only within 2% of that sum. By its own odds the sum expects 415, and more as it keeps more, where `accurate` averages 454. So on average even it may gain under a tenth. The rule is unchanged.
 
-**Test:** That case is expected to fail at the first limit, and must still meet the looser one. `tests/bugs/open` has its script.
+**Test:** That case is expected to fail at the first limit, and must still meet the looser one. `tests/bugs/limits` has its script.

@@ -10,4 +10,4 @@ Its finder's shot of 5 rounds gave 63 for 27, and 75 by soft input. One with man
 **What was tried:** Counting paths of 8 left both of the finder's cases. Counting those of 3 cured the first by hard input, 19 for 18, but not the second.
 Any model with a few erasures in a row would then leave union-find, lose the trials of `ensemble`, and take one unit for a window. So it wasn't kept: this is the accuracy of union-find, and the counts are right for the rule that they name.
 
-The script is in `tests/bugs/open`.
+The script is in `tests/bugs/limits`.

@@ -8,4 +8,4 @@
 
 **What is printed.** The table gave such a distance like any other figure. It now ends in "if no floor", unless measured distances lie on both sides. That fixes nothing, and the JSON is as it was.
 
-**Tests.** Its script, in `tests/bugs/open`, and `test_the_table_says_what_a_fit_takes_for_granted`.
+**Tests.** Its script, in `tests/bugs/limits`, and `test_the_table_says_what_a_fit_takes_for_granted`.

@@ -15,4 +15,4 @@ At a tenth of the noise and with 1,400, no trial run ended in 25 s on three core
 
 **Why it stays.** Smaller runs would risk wrong rates again. No fix was tried.
 
-**Test:** the script of this name, in `tests/bugs/open`.
+**Test:** the script of this name, in `tests/bugs/limits`.
