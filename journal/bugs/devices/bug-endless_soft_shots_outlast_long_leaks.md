@@ -1,4 +1,4 @@
-# A long leak adds errors to an endless soft shot: no windows can fix it
+# A long leak adds errors to an endless soft shot: no windows can fix it, so it is refused
 
 **Found by:** the author of [the fix for shots of a fixed length](bug-soft_windows_outlast_long_leaks.md).
 
@@ -18,4 +18,19 @@ No term sees both ends, so each comes up twice or four times, and the four predi
 **What was tried:** The default windows and a buffer of 1,024 both get the last one wrong. A buffer of 3,100 gets all right, but delays every answer by so many rounds, and only moves the limit.
 A fix would have to carry the costs of both parities of each open leak from window to window, in the cursor, and windows could then no longer be decoded side by side.
 
-**Test:** The script of this name in `tests/bugs/open`.
+**The refusal.** The device sees the chances, so `LeakWatch` follows each free path in time. Unless the user chose the buffer, a call is refused if it would complete a window that had to guess. `decode_batch` does the same for shots of several windows.
+
+| When to refuse | Verdict |
+|---|---|
+| At any leak of over 256 rounds | Not built. One of 800 rounds within a core is decoded rightly, and so is any in an endless shot that ends within its first window. |
+| If a leak has over 256 rounds on one side of a junction | It would miss a check that is sound for one round in a hundred, which leaves a buffer only two or three sound rounds. |
+| **The same, but a sound round only takes some rounds off the leak** | Chosen. The buffer's narrow part, which the mean noise needs, takes off 256. |
+
+A refused call must take nothing, so the device first follows the call's rounds on a copy of the state. That state is saved with each batch, or reopening would forget the leak.
+
+**Cost.** Only soft shots of several windows pay. At d=7, in calls of 100 rounds, the caller's thread takes 15 ns for a measurement, up from 8, in three alternating turns on a busy machine.
+We guessed that looking up the edges took that time, but skipping the look-ups gained nothing.
+
+**What remains.** Only edges that cost nothing count, so a long stretch at a chance of 0.4 isn't refused. Each of its rounds costs something, but we didn't measure how much a window then loses.
+
+**Tests:** `tests/devices/test_soft_refusals.py`, and the script in `tests/bugs/replaced`, which now accepts the refusal. Both fail at c5f07634.

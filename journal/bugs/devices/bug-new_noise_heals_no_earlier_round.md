@@ -1,4 +1,4 @@
-# `set_noise` heals the earlier rounds of its window too: not fixed
+# `set_noise` heals the earlier rounds of its window too: now refused
 
 **Found by:** a model that wrote none of the code, testing the fixes to programs.
 
@@ -20,4 +20,14 @@ So neither model suits a window in which the noise changes, and keeping the old 
 Only a model for each round is right. A block already gives that, but a program with such a block [was refused](bug-a_program_with_a_dead_check_takes_given_windows.md). That is fixed, and the manual says to use one.
 For `set_noise` to do so would give stored streams other edges, and break its promise.
 
-The script is in `tests/bugs/open`.
+**The refusal.** Within a shot, `set_noise` now refuses noise that changes which edges are nearly free, in a block that the shot has had.
+
+| Option | Verdict |
+|---|---|
+| Compare the two whole models, whenever a shot is under way | The prototype. It also refused to kill a check of a block that the shot hadn't reached, which is right. And a run that was reopened in mid-shot with other noise had no first model to compare with. |
+| Refuse such an opening | A caller who has lost the noise could then neither read nor seal her stream. |
+| **Keep a hash of each block's free edges in the shot's state** | Chosen. `set_noise` and `append` both compare with it. So any noise opens the run, and only the shot's own adds to it. |
+
+**What remains.** A shot that an earlier release began has no hashes for its earlier blocks. Noise that moves a check between sound and nearly dead, as from 0.001 to 0.3, is taken, and serves the window's earlier rounds as the manual says.
+
+**Tests:** `tests/devices/test_soft_refusals.py`, and the script in `tests/bugs/replaced`, which now accepts the refusal. Both fail at c5f07634.

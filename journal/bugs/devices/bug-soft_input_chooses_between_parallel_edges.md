@@ -10,4 +10,17 @@ A device saves the choices in its batches' notes, so one that reopens the stream
 
 **Test:** `tests/decode/test_parallel_edges.py`, against decoders that are built for the same probabilities, and the script.
 
-**Cost:** Such an observable is final only at its shot's end. `decode_batch` takes such shots one by one. A plain consumer of the stream reads no notes, and predicts by the mean noise's choices.
+**Cost:** Such an observable is final only at its shot's end. `decode_batch` takes such shots one by one.
+
+## A plain consumer predicted otherwise
+
+It reads no notes, so it went by the mean noise's choices. With each result of a distance-2 code erased in turn, it differed from the device in 2 shots of 16, at c5f07634.
+
+`open_consumer` now refuses such a stream before it fences anyone, and `open_device` gives the same edges. Sending the notes along with the corrections would have changed the protocol, for codes that one fault defeats.
+
+Two signs tell such a stream. A model with rivals shows it for any release's streams. But a noiseless result can have a choice that no error of the model shows, so a device with choices also saves a cursor that says so, before its first round.
+**A wrong guess:** that any device's cursor already turned a plain consumer away. One may take over between shots.
+
+**What remains.** A stream of the second kind that only 0.4.0 has opened isn't recognised. A C++ consumer gives only edges, which are right.
+
+**Test:** `test_a_plain_consumer_is_refused_where_chances_choose_observables`, for both signs.

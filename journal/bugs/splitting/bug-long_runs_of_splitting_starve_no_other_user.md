@@ -12,4 +12,7 @@
 
 **Tests:** `WrongEstimates.*` and `test_long_runs_of_splitting_leave_another_user_a_share`. `SplitDealer.KeepsAUserWithinALimitOnCores` now slows its runs as a generator does, with the same bounds.
 
+The script in `tests/bugs/replaced` has 770 rounds where its first form had 1,000, which are now refused. It was later seen to fail without the fix. We made the dealer give out a run only while the machine had a free core, as it once did.
+Bob's job then had no estimate after 40 s. The control passed on that build, and the script passes on the real one. Each is one run, on four busy cores.
+
 **Cost:** Slowed runs keep their memory, so a machine may hold more runs than it has cores. A share that a user's counting can't use isn't given to splitting.
