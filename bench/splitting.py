@@ -1,6 +1,7 @@
 """Checks splitting against counting and against exact sums, and times it. docs/splitting.md has the results.
 
 agreement   Points from 1e-5 to 1e-8 a round, both counted and split. --circuit adds your own files.
+repeats     One of those points, by its --point from 0: a long count, and then many estimates.
 coverage    How many of 100 independent 95% intervals cover the exact rate of a repetition code, and how
             many cover their own mean for a circuit.
 rare        The same for repetition codes with random rare links, bursts and shortcuts.
@@ -106,6 +107,22 @@ def agreement(arguments: argparse.Namespace) -> None:
         f"{overlaps} of {len(pairs)} overlap; chi squared {np.sum(np.square(scores)):.1f}, "
         f"mean score {np.mean(scores):+.2f}"
     )
+
+
+def repeats(arguments: argparse.Namespace) -> None:
+    entry = dict(zip(KEYS, POINTS[arguments.point], strict=True), rounds_per_shot="d")
+    (count,) = sweep([{**entry, "max_relative_error": arguments.count_error}])["points"]
+    print(f"{entry}: {count['errors']} errors in {count['shots']} shots", flush=True)
+    points = []
+    for _ in range(arguments.copies):
+        (point,) = split(entry, arguments.error)
+        points.append(point)
+        print(
+            *(f"{point[f'per_shot{end}']:.4e}" for end in ("", "_low", "_high")),
+            point["splitting"],
+            flush=True,
+        )
+    print_coverage("against the count", points, count["per_shot"])
 
 
 def exact_rate(model: stim.DetectorErrorModel) -> float:
@@ -249,10 +266,14 @@ def cost(arguments: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    checks = {check.__name__: check for check in (agreement, coverage, rare, burst, patches, hidden, cost)}
+    checks = {
+        check.__name__: check for check in (agreement, repeats, coverage, rare, burst, patches, hidden, cost)
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--error", type=float, default=0.1, help="max_relative_error")
+    parser.add_argument("--count_error", type=float, default=0.02, help="the same, for the count of repeats")
+    parser.add_argument("--point", type=int, default=11)
     parser.add_argument("--distance", type=int, default=21)
     parser.add_argument("--p_seam", type=float, default=0.01)
     parser.add_argument("--models", type=int, default=40)
