@@ -110,6 +110,10 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
   app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
   app.add_flag("--plots", sweep.plots, "--plots=false leaves out the plots and fits");
+  app.add_option("--ended", sweep.ended_runs,
+                 "Vouches that this earlier run has ended, so its streams can go")
+      ->type_name("TAG")
+      ->allow_extra_args(false);
   app.add_option("--parent", arguments->parent, "Stops when this process, which started it, ends")->group("");
   add_failure_flags(app, sweep.failures);
   app.footer(kExamples);

@@ -72,14 +72,22 @@ void forget_deleted(size_t unlogged, const std::vector<StreamOutcome>& streams, 
 }
 
 /// The run can do without it.
-bool try_to_collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+void try_to_collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder,
+                              const std::set<std::string>& ended = {}) {
   try {
-    const bool some_are_connected = collect_leftovers(service, run, recorder);
+    collect_leftovers(service, run, recorder, ended);
     recorder.save();
-    return some_are_connected;
   } catch (const std::exception& error) {
     spdlog::warn("streams that are left on the cluster must wait for a later run: {}", error.what());
-    return false;
+  }
+}
+
+/// A run that has been collected may be named again, so that the same command can be repeated.
+void check_ended_runs(const std::set<std::string>& ended, const OutDirectory& out, const Tallies& tallies) {
+  for (const std::string& tag : ended) {
+    const auto is_its = [&](const Json& record) { return record.value("tag", "") == tag; };
+    if (!tallies.open_runs.contains(tag) && std::ranges::none_of(out.runs(), is_its))
+      throw Error("--ended: {} has no run with the tag {}", out.path().string(), tag);
   }
 }
 
@@ -89,7 +97,7 @@ void warn_of_other_clusters(const Tallies& tallies, const RunIdentity& own) {
         std::ranges::count(tallies.open_streams, tag, &OpenStream::run) == 0)
       continue;
     spdlog::warn(
-        "an earlier run may have left streams on the cluster {}; their user's next run there deletes them",
+        "an earlier run may have left streams on the cluster {}; their user's next run there sees to them",
         run.identity.cluster);
   }
 }
@@ -175,6 +183,7 @@ bool run_sweep(const SweepOptions& options) {
   SweepCluster cluster(options.cluster_file, out);
   Tallies earlier = out.read_tallies();
   const uint32_t number = out.next_run(earlier);
+  check_ended_runs(options.ended_runs, out, earlier);
   ModelCache cache;
   const bool has_cluster = !options.cluster_file.empty();
   std::vector<PreparedEntry> entries = prepare(workload, cache, has_cluster);
@@ -193,13 +202,16 @@ bool run_sweep(const SweepOptions& options) {
                         cluster.name(),
                         out.inode(),
                         out.lock_id()};
+  // Slurm and systemd tell every process to end at once, and then leave little time for the results.
+  const auto nodes_were_stopped = [&] { return options.stop_requests() > 0 && cluster.has_lost_own_nodes(); };
+  const auto stop_requests = [&] { return nodes_were_stopped() ? 2 : options.stop_requests(); };
   const StreamService service =
       paths.logged.empty() ? StreamService{} : cluster.connect(paths.logged, run.tag, [&] {
-        if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");
+        if (stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");
       });
   Recorder recorder(out, std::move(earlier), entries);
   Tallies& tallies = recorder.tallies();
-  const bool some_were_connected = try_to_collect_leftovers(service, run, recorder);
+  try_to_collect_leftovers(service, run, recorder, options.ended_runs);
   warn_of_other_clusters(tallies, run);
   if (workload.seed) discount_repeated_noise(out, run, entries, tallies);
   const OpenRun open_run{run, kGeneratorVersion, options.failures};
@@ -212,7 +224,7 @@ bool run_sweep(const SweepOptions& options) {
   const RunOptions run_options{
       .seconds = workload.seconds,
       .kept_failed_shots = options.failures.per_point,
-      .stop_requests = options.stop_requests,
+      .stop_requests = stop_requests,
       .on_start =
           [&] {
             Json record = run_record(
@@ -260,14 +272,9 @@ bool run_sweep(const SweepOptions& options) {
   report.update(make_report(plans, outcome, tallies));
   unlogged.report(options.stop_requests() > 0, report);
   forget_deleted(saved_points, outcome.streams, tallies);
-  if (some_were_connected && is_sound(report) && options.stop_requests() < 2) {
-    RunIdentity later = run;
-    ++later.number;  // This one may have drawn shots in the place of theirs.
-    try_to_collect_leftovers(service, later, recorder);
-    report["points"] = points_json(tallies);
-  }
   std::string unsaved = try_to_save(recorder, out, report);
-  if (is_sound(report) || !unsaved.empty()) cluster.discard_files();
+  const bool needs_diagnosis = report.at("wrong") != 0 || (!is_sound(report) && !nodes_were_stopped());
+  if (!needs_diagnosis || !unsaved.empty()) cluster.discard_files();
   if (!unsaved.empty()) unsaved = try_to_save(recorder, out, report);  // The nodes may have filled the disk.
   status->say("");
   status->flush();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "sweep/unlogged.h"
 
@@ -13,6 +14,7 @@ struct SweepOptions {
   Path cluster_file;  ///< Empty for a local cluster that lasts as long as the sweep.
   FailureSaving failures;
   bool plots = true;
+  std::set<std::string> ended_runs;  ///< The tags of earlier runs which the user knows to have ended.
   /// Called once the models are built and `out` is ours, with no other thread running.
   std::function<void()> on_ready = [] {};
   /// See `RunOptions`.

@@ -14,6 +14,8 @@
 namespace seamgrid {
 namespace {
 
+constexpr uint32_t kOwnNodes = 3;
+
 /// Enough of the client's threads that none is full. More would only send smaller messages.
 size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& entries) {
   const size_t most = std::clamp<size_t>(usable_cores() / 4, 1, 8);
@@ -63,7 +65,7 @@ const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& ent
     // With the tag, a sweep that takes over the name of a renamed `out` can't take these nodes for its own.
     local_name_ = "sweep-nodes-" + tag;
     const LocalCluster local(out_.path() / local_name_);
-    local.up({.nodes = 3, .detached = false});
+    local.up({.nodes = kOwnNodes, .detached = false});
     cluster_file_ = local.cluster_file();
   }
   const ClusterFile cluster = read_cluster_file(cluster_file_);
@@ -114,6 +116,11 @@ void SweepCluster::watch(size_t answering, size_t nodes) {
       "the cluster of {} is unreachable: {} of its {} nodes answer. Waiting for it; `seamgrid status` says "
       "more",
       cluster_file_.string(), answering, nodes);
+}
+
+bool SweepCluster::has_lost_own_nodes() const {
+  return !local_name_.empty() &&
+         LocalCluster(out_.path() / local_name_).processes().size() < majority_of(kOwnNodes);
 }
 
 void SweepCluster::discard_files() {

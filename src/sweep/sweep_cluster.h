@@ -22,6 +22,8 @@ class SweepCluster {
                                std::function<void()> check_interrupt);
   /// For how long most nodes didn't answer. The log says when that starts and ends.
   double unreachable_seconds() const { return to_seconds(unreachable_); }
+  /// Whether it started local nodes, and most of them have ended. Nothing starts them again.
+  bool has_lost_own_nodes() const;
   /// Stops the local nodes, if any, and removes their journals and logs, which otherwise stay for a
   /// diagnosis.
   void discard_files();

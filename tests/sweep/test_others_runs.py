@@ -1,13 +1,14 @@
 """A sweep neither harms another's run, nor takes that run's shots for more than they are."""
 
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Cluster, paused, wait_until
+from harness import ROOT, Cluster, paused, seamgrid, wait_until
 from sweeping import SMALL, Sweep
 
 CLOCKED = {**SMALL, "rate": 1000, "count": 2}
@@ -44,26 +45,41 @@ def test_a_clone_of_the_disk_spares_the_running_originals_streams(tmp_path: Path
     assert original.returncode == 0
 
 
-def test_a_run_collects_at_its_end_what_was_still_connected_at_its_start(
+def test_after_a_reboot_a_runs_streams_stay_until_its_user_says_that_it_has_ended(
     tmp_path: Path, cluster: Cluster
 ) -> None:
-    """To the nodes, a machine that lost power is silent for a while, and then gone."""
+    """A run after a reboot sees just what a clone sees."""
     sweep = Sweep(tmp_path, CLOCKED, seconds=900)
     with sweep.start(cluster) as first:
         try:
             wait_until(sweep.shots)
-            with paused(first.pid), sweep.start(cluster, "--plots=false", env=as_a_clone(tmp_path)) as second:
-                try:
-                    wait_until((sweep.out / "workload-2.toml").exists)
-                    first.kill()
-                    shots = sweep.shots()
-                    wait_until(lambda: sweep.shots() > shots + 400)
-                finally:
-                    second.terminate()
+            shutil.copytree(sweep.out, tmp_path / "disk")  # What the power loss leaves.
+            saved = sweep.shots()
+            wait_until(lambda: sweep.shots() > saved + 1000)  # Now the cursors have more.
         finally:
             first.kill()
-    assert (second.returncode, streams_of(cluster)) == (0, set())
-    assert sweep.report()["points"][0]["shots"] == sweep.shots()
+    shutil.copytree(tmp_path / "disk", sweep.out, dirs_exist_ok=True)
+    streams, rebooted = streams_of(cluster), as_a_clone(tmp_path)
+    Sweep(tmp_path, {**CLOCKED, "max_shots": 1})  # It draws no more.
+
+    def run_again(*flags: str) -> subprocess.CompletedProcess[str]:
+        words = ("sweep", sweep.workload, "--out", sweep.out, "--cluster", cluster.file, "--plots=false")
+        return seamgrid(*words, *flags, env=rebooted, check=False)
+
+    second = run_again()
+    assert (second.returncode, streams_of(cluster)) == (0, streams)
+    assert len(streams) == 2
+    (advice,) = re.findall(r"`(--ended \w+)`", second.stderr)
+    assert "has no run with the tag" in run_again("--ended", "typo").stderr
+    assert streams_of(cluster) == streams
+
+    shots = sweep.shots()
+    Sweep(tmp_path, {**CLOCKED, "distance": 4, "max_shots": 2})
+    for _ in range(2):
+        third = run_again(*advice.split())
+        assert (third.returncode, streams_of(cluster)) == (0, set())
+        assert "--ended" not in third.stderr
+    assert sum(point["shots"] for point in sweep.report()["points"]) == sweep.shots() > shots + 2
 
 
 @pytest.mark.parametrize("wanted", [3000, 5000])

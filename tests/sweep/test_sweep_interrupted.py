@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Cluster, is_running, seamgrid, wait_until
+from harness import ROOT, Cluster, children, is_running, seamgrid, wait_until
 from jobs import counts
 from sweeping import SMALL, Sweep
 
@@ -128,3 +128,22 @@ def test_a_sweep_that_is_short_of_threads_runs_or_says_so(
     assert (done.returncode, sweep.shots()) == (0, 100) or (
         done.returncode == 1 and "ulimit -u" in done.stderr
     )
+
+
+def test_a_sweep_waits_for_no_node_of_its_own_that_was_told_to_end_too(tmp_path: Path) -> None:
+    """Slurm and systemd signal every process, and kill them all soon after."""
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 200, "max_shots": 10**6})
+    with sweep.start(None, stderr=subprocess.PIPE) as process:
+        try:
+            wait_until(sweep.shots)
+            for pid in (*children(process.pid), process.pid):
+                os.kill(pid, signal.SIGTERM)
+            said = process.communicate()[1].decode()
+        finally:
+            process.kill()
+    assert "giving up" not in said
+    report = json.loads((sweep.out / "report.json").read_text())
+    assert report["interrupted"]
+    assert report["points"][0]["shots"] == sweep.shots()
+    assert (sweep.out / "error_rates.png").exists()
+    assert not list(sweep.out.glob("sweep-nodes*"))

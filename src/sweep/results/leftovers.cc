@@ -17,10 +17,22 @@ struct Leftover {
   std::optional<StreamCount> count;
 };
 
+void warn_of_unproven(const RunIdentity& run, size_t streams, bool is_connected) {
+  spdlog::warn(
+      "nothing proves that run {} has ended, since it ran before a reboot, on another machine or from "
+      "another "
+      "copy of these results{}. Its streams ({} named sweep-{}-*) stay on the cluster, and count against "
+      "their "
+      "user's limits. If it has ended, run this sweep with `--ended {}`, which counts their last shots and "
+      "deletes them",
+      run.number, is_connected ? ", and a node still has a connection from it" : "", streams, run.tag,
+      run.tag);
+}
+
 /// Finds the streams of ended runs that the cluster has, and sets `gone` for those that it surely hasn't.
 std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdentity& own,
-                                     const Tallies& tallies, std::vector<bool>& gone,
-                                     bool& some_are_connected) {
+                                     const std::set<std::string>& ended, const Tallies& tallies,
+                                     std::vector<bool>& gone) {
   std::map<std::string, StreamName> by_name;  // A run's tag makes its names unique across users.
   for (const StreamName& stream : survey.streams) by_name[stream.name] = stream;
   std::set<std::pair<std::string, std::string>> visible;  // Runs, each with a user as its streams name them.
@@ -28,34 +40,26 @@ std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdent
     if (by_name.contains(stream.name.name)) visible.emplace(stream.run, stream.name.user);
   }
   std::vector<Leftover> found;
-  std::set<std::string> warned;
+  std::map<std::string, size_t> unproven;  // How many streams each such run has.
   for (size_t i = 0; i < tallies.open_streams.size(); ++i) {
     const OpenStream& stream = tallies.open_streams[i];
-    const bool is_own = stream.run == own.tag;
     const RunIdentity& run = tallies.open_runs.at(stream.run).identity;
     if (run.cluster != own.cluster) continue;
-    // A node may list the connection of a machine that lost power for a quarter of an hour.
-    const bool has_ended = is_own || (own.lock != 0 && run.lock == own.lock);
-    if (!has_ended && survey.clients.contains(stream.run)) {
-      some_are_connected |= run.directory == own.directory;
-      if (warned.insert(run.tag).second)
-        spdlog::warn("a node still has a connection from run {}, so its streams are left for now",
-                     run.number);
-      continue;
-    }
-    if (const auto there = by_name.find(stream.name.name); there != by_name.end()) {
-      if (run.directory == own.directory || run.directory == 0) {
-        found.push_back({i, there->second});
-      } else if (warned.insert(run.tag).second) {
-        spdlog::warn(
-            "these results are a copy, so the streams of run {}, such as {}, are left to the original; "
-            "if that is gone, `seamgrid stream delete` frees them",
-            run.number, stream.name.name);
-      }
+    const bool is_own = run.tag == own.tag;
+    const bool has_ended = is_own || (own.lock != 0 && run.lock == own.lock) || ended.contains(run.tag);
+    const auto there = by_name.find(stream.name.name);
+    if (there == by_name.end()) {
+      const bool may_yet_open_it = !has_ended && survey.clients.contains(run.tag);
+      gone[i] = !may_yet_open_it &&
+                (is_own || survey.sees_all_users || visible.contains({run.tag, stream.name.user}));
+    } else if (has_ended) {
+      found.push_back({i, there->second});
     } else {
-      gone[i] = is_own || survey.sees_all_users || visible.contains({stream.run, stream.name.user});
+      ++unproven[run.tag];
     }
   }
+  for (const auto& [tag, streams] : unproven)
+    warn_of_unproven(tallies.open_runs.at(tag).identity, streams, survey.clients.contains(tag));
   return found;
 }
 
@@ -76,7 +80,8 @@ void for_each_leftover(std::vector<Leftover>& leftovers, const std::function<voi
 
 }  // namespace
 
-bool collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder,
+                       const std::set<std::string>& ended) {
   Tallies& tallies = recorder.tallies();
   std::vector<bool> gone;
   bool any_here = false;
@@ -86,8 +91,7 @@ bool collect_leftovers(const StreamService& service, const RunIdentity& run, Rec
     any_here |= !cluster.empty() && cluster == run.cluster;
   }
   std::vector<Leftover> leftovers;
-  bool some_are_connected = false;
-  if (any_here) leftovers = find_leftovers(service.survey(), run, tallies, gone, some_are_connected);
+  if (any_here) leftovers = find_leftovers(service.survey(), run, ended, tallies, gone);
   for_each_leftover(leftovers, [&](Leftover& leftover) {
     leftover.count = StreamCount::in(service.open_consumer(leftover.name, {})->saved());
   });
@@ -102,7 +106,6 @@ bool collect_leftovers(const StreamService& service, const RunIdentity& run, Rec
   for_each_leftover(leftovers, [&](const Leftover& leftover) { service.delete_stream(leftover.name); });
   for (const Leftover& leftover : leftovers) gone[leftover.index] = true;
   tallies.forget(gone);
-  return some_are_connected;
 }
 
 }  // namespace seamgrid

@@ -9,10 +9,11 @@ namespace seamgrid {
 /// shots that were saved with their streams' cursors, saves them, and only then deletes the streams, so it
 /// can be killed and repeated at any point.
 ///
-/// A run has ended if the caller holds the lock that it had; or else has its directory, and no node has a
-/// connection from it. A copy can't tell, since the run may only be cut off. So its streams are left alone,
-/// and stay in the tallies for a later run, and so do those that this user can't see, or that can't be read
-/// now. Returns whether it left any for a connection, which may be that of a machine that lost power.
-bool collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder);
+/// Nothing of a run is touched without proof that it has ended: the caller holds the lock that it had, or
+/// the user has put its tag in `ended`. Silence is no proof, since a clone of the disk sees just what the
+/// original would see after a reboot. Other runs' streams get a warning that says how to delete them. They
+/// stay in the tallies for a later run, as do those that this user can't see, or that can't be read now.
+void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder,
+                       const std::set<std::string>& ended = {});
 
 }  // namespace seamgrid

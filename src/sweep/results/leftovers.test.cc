@@ -19,7 +19,7 @@ class KilledRun : public testing::Test {
     entries = {{{.count = 4}, device, 10, point_of({}, *device, "m")}};
     Recorder recorder = open();
     const OpenRun run{
-        {.tag = "killed", .cluster = "c", .directory = out.inode()}, kGeneratorVersion, {.per_point = 42}};
+        {.tag = "killed", .cluster = "c", .lock = out.lock_id()}, kGeneratorVersion, {.per_point = 42}};
     const auto plans = plan_streams(entries, run, {}, recorder.tallies());
     for (OpenStream& stream : recorder.tallies().open_streams) recorder.count(stream, counted(100, 10));
     recorder.save();
@@ -39,7 +39,7 @@ class KilledRun : public testing::Test {
   /// Returns the streams that the results still list.
   size_t collect(const std::string& cluster_name = "c") {
     Recorder recorder = open();
-    collect_leftovers(service, {.tag = "next", .cluster = cluster_name, .directory = out.inode()}, recorder);
+    collect_leftovers(service, {.tag = "next", .cluster = cluster_name, .lock = out.lock_id()}, recorder);
     recorder.save();
     return recorder.tallies().open_streams.size();
   }
@@ -172,8 +172,7 @@ TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {
   Recorder recorder = open();
   recorder.tallies().own.begin()->second["between"].counted.shots = 600;
   recorder.start();
-  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .directory = out.inode()},
-                    recorder);
+  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .lock = out.lock_id()}, recorder);
   EXPECT_EQ(stored().shots, 1000);
   EXPECT_EQ(cluster.stream_count(), 0);
 }
@@ -181,27 +180,34 @@ TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {
 TEST_F(KilledRun, ItsLastShotsCountLaterIfThereIsRoomForThem) {
   entries[0].entry.stop_rules.max_shots = whole.shots;
   Recorder recorder = open();
-  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .directory = out.inode()},
-                    recorder);
+  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .lock = out.lock_id()}, recorder);
   EXPECT_EQ(stored(), whole);
-}
-
-TEST_F(KilledRun, NothingIsTouchedWhileItIsAlive) {
-  cluster.clients = {"killed"};
-  EXPECT_EQ(collect(), 4);
-  EXPECT_EQ(cluster.stream_count(), 3);
 }
 
 TEST_F(KilledRun, ItsLockShowsItDeadThoughANodeStillListsIt) {
   cluster.clients = {"killed"};
+  EXPECT_EQ(collect(), 0);
+  EXPECT_EQ(cluster.stream_count(), 0);
+  EXPECT_EQ(stored(), whole);
+}
+
+TEST_F(KilledRun, WithoutItsLockNothingIsTouchedUntilTheUserSaysThatItHasEnded) {
+  service.open_consumer = [](auto&&...) -> std::unique_ptr<Consumer> {
+    throw Unavailable("it may be alive");
+  };
   Recorder recorder = open();
-  const RunIdentity next{.tag = "next", .cluster = "c", .directory = out.inode(), .lock = out.lock_id()};
-  uint64_t& lock = recorder.tallies().open_runs.at("killed").identity.lock;
-  lock = next.lock + 1;  // This is a snapshot, with the same inode.
+  // A clone, a snapshot or a reboot gives another lock, and some file systems have none.
+  RunIdentity next{.tag = "next", .cluster = "c", .directory = out.inode(), .lock = out.lock_id() + 1};
+  for (const bool is_connected : {true, false}) {
+    cluster.clients = is_connected ? std::set<std::string>{"killed"} : std::set<std::string>{};
+    collect_leftovers(service, next, recorder, {"another"});
+    EXPECT_EQ(cluster.stream_count(), 3);
+    EXPECT_EQ(recorder.tallies().open_streams.size(), is_connected ? 4 : 3);
+  }
+  next.lock = recorder.tallies().open_runs.at("killed").identity.lock = 0;
   collect_leftovers(service, next, recorder);
   EXPECT_EQ(cluster.stream_count(), 3);
-  lock = next.lock;
-  collect_leftovers(service, next, recorder);
+  collect_leftovers(cluster.service(), next, recorder, {"killed"});
   EXPECT_EQ(cluster.stream_count(), 0);
   EXPECT_EQ(stored(), whole);
 }
@@ -212,7 +218,7 @@ TEST_F(KilledRun, ACopyTouchesNothingThoughNoNodeHearsFromIt) {
   replace_file(elsewhere.path() / "run.json", bytes_of("{}"));
   OutDirectory copy(elsewhere.path());
   Recorder recorder(copy, copy.read_tallies(), entries);
-  collect_leftovers(service, {.tag = "next", .cluster = "c", .directory = copy.inode()}, recorder);
+  collect_leftovers(service, {.tag = "next", .cluster = "c", .lock = copy.lock_id()}, recorder);
   EXPECT_EQ(cluster.stream_count(), 3);
   collect();
   EXPECT_EQ(stored(), whole);
@@ -239,7 +245,7 @@ TEST_F(KilledRun, NoStreamIsDeletedBeforeItsTallyIsStored) {
   Recorder recorder = open();
   std::filesystem::remove(directory.path() / "tallies.json");
   make_directories(directory.path() / "tallies.json/in the way");
-  EXPECT_THROW(collect_leftovers(service, {.cluster = "c", .directory = out.inode()}, recorder), Error);
+  EXPECT_THROW(collect_leftovers(service, {.cluster = "c", .lock = out.lock_id()}, recorder), Error);
   EXPECT_EQ(cluster.stream_count(), 3);
 }
 

@@ -83,7 +83,9 @@ class Handle : public Producer, public Consumer {
     if (first - stream_->cursor.position.round >= stream_->cluster.unread_bound) {
       return Refusal{first, "unread rounds", std::chrono::milliseconds(5)};
     }
-    const Round seal_at = stream_->cluster.seal_at.value_or(0);
+    Round seal_at = stream_->cluster.seal_at.value_or(0);
+    if (const Round every = stream_->cluster.seal_every; every != 0 && first >= seal_at)
+      seal_at += ((first - seal_at) / every + 1) * every;
     if (first < seal_at && seal_at <= first + batch.extent.rounds) {
       stream_->append({{batch.extent.first, static_cast<uint32_t>(seal_at - first), batch.extent.shot_length,
                         /*sealed=*/true},

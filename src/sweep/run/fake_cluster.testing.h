@@ -22,6 +22,8 @@ class FakeCluster {
 
   /// The offer that would pass this round seals the stream there instead, as nodes do after a silence.
   std::optional<Round> seal_at;
+  /// After each such seal, the next comes so many rounds later, unless this is 0.
+  Round seal_every = 0;
 
   std::set<std::string> clients;  ///< Those that are said to be connected.
 

@@ -167,6 +167,8 @@ class Run {
 
   bool store(const Snapshot& taken) try {
     options_.store(taken.streams);
+    for (size_t i = 0; i < streams_.size(); ++i)
+      streams_[i].note_stored(taken.streams[i].deliveries.position.round);
     for (const size_t i : taken.drained) stored_[i] = true;
     if (!std::exchange(store_failure_, "").empty()) spdlog::info("the results are being saved again");
     return true;

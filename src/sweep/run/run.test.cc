@@ -10,6 +10,7 @@
 #include "decode/syndrome_check.h"
 #include "rounds/codec.h"
 #include "sweep/run/fake_cluster.testing.h"
+#include "sweep/run/stream_count.h"
 
 namespace seamgrid {
 namespace {
@@ -231,6 +232,26 @@ TEST(Run, GoesOnWithANewShotAfterTheNodesSealOne) {
     EXPECT_EQ(stream.deliveries.tally.shots, 6) << seal_at;
     EXPECT_EQ(stream.deliveries.delivered, 600 + seal_at % 100);
   }
+}
+
+TEST(Run, SealsNoMoreShotsThanACursorCanPlaceUntilTheResultsAreStored) {
+  StreamPlan plan = plan_of_shots(10, 70);
+  plan.resumable = true;
+  FakeCluster cluster;
+  cluster.seal_at = cluster.seal_every = 15;  // Every other shot.
+  std::atomic<uint64_t> shots_when_stuck = 0;
+  uint64_t shots_before = 0;
+  const auto store = [&](const std::vector<StreamState>& streams) {
+    const uint64_t shots = streams[0].deliveries.tally.shots;
+    if (shots_when_stuck != 0) return;
+    if (std::exchange(shots_before, shots) != shots || shots < StreamCount::kSpansInCursor)
+      throw Error("the disk is full");
+    shots_when_stuck = shots;
+  };
+  const StreamOutcome stream = run_one(cluster, plan, {.kept_failed_shots = 100, .store = store});
+  EXPECT_EQ(shots_when_stuck, StreamCount::kSpansInCursor);
+  EXPECT_EQ(stream.failure, "");
+  EXPECT_EQ(stream.deliveries.tally.shots, 70);
 }
 
 TEST(Run, AnEndlessStreamKeepsItsClockThroughASeal) {

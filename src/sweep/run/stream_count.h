@@ -15,17 +15,21 @@ struct StreamCount : Tally {
   std::vector<ShotSpan> spans;  ///< Where its last shots lie, so that other errors' shots can be found again.
   SG_FIELDS(shots, errors, discards, seconds, observable_errors, failed_shots, first_failed, by_gap, spans)
 
+  // Bytes in a cursor.
+  static constexpr size_t kPackedPosition = 20;
+  static constexpr size_t kPackedBin = 19;
+  static constexpr size_t kPackedSpan = 29;
+  static constexpr size_t kFree = kMaxCursorState - 100 - 9 * kMaxCountedObservables;
+  static_assert(kFree > kPackedBin * kGapBins);
+  /// A cursor has room for at least so many of the last `spans`.
+  static constexpr size_t kSpansInCursor = (kFree - kPackedBin * kGapBins) / kPackedSpan;
+
   static StreamCount in(const Cursor& cursor) {
     return cursor.state.empty() ? StreamCount{} : unpack<StreamCount>(cursor.state);
   }
 
   /// It holds the latest failed shots that fit, since the earlier ones are likelier to have been saved.
   Cursor cursor_at(const Position& position) const {
-    constexpr size_t kPackedPosition = 20;
-    constexpr size_t kPackedBin = 19;
-    constexpr size_t kFree = kMaxCursorState - 100 - 9 * kMaxCountedObservables;
-    static_assert(kFree > kPackedBin * kGapBins);
-    constexpr size_t kPackedSpan = 29;
     const size_t free = kFree - kPackedBin * by_gap.size();
     const std::span last = std::span(spans).last(std::min(spans.size(), free / kPackedSpan));
     const size_t room = (free - kPackedSpan * last.size()) / kPackedPosition;

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "control/http.h"
+#include "sweep/run/stream_count.h"
 
 namespace seamgrid {
 namespace {
@@ -146,7 +147,8 @@ void StreamRun::leave(Time deadline) try {
 
 void StreamRun::feed(Time now) {
   if (!offers_.obstacle.empty() && now < run_stop_) {
-    return run_blocking([this, obstacle = offers_.obstacle] { restart(obstacle); });
+    if (may_seal()) run_blocking([this, obstacle = offers_.obstacle] { restart(obstacle); });
+    return;
   }
   const bool all_saved = offers_.finished && offers_.acknowledged == offers_.taken;
   if (!all_saved && now - kGrace < run_stop_) return;
@@ -161,6 +163,17 @@ void StreamRun::feed(Time now) {
   }
 }
 
+bool StreamRun::may_seal() {
+  while (!unstored_seals_.empty() && unstored_seals_.front() <= stored_until_) unstored_seals_.pop_front();
+  const bool must_wait = unstored_seals_.size() + 1 >= StreamCount::kSpansInCursor;
+  if (!std::exchange(waits_for_store_, must_wait) && must_wait) {
+    spdlog::warn(
+        "the stream {} waits until the results are saved, since another seal would hide failed shots",
+        name_.name);
+  }
+  return !must_wait;
+}
+
 void StreamRun::restart(const std::string& obstacle) {
   producer_->abandon();
   const std::optional<Position> end = producer_->seal(kCloseAttempt);
@@ -168,6 +181,7 @@ void StreamRun::restart(const std::string& obstacle) {
   if (std::exchange(restarted_at_, end) == end) throw Error("{}", obstacle);
   spdlog::warn("the stream {} was sealed after {} rounds, and goes on with a new shot", name_.name,
                end->round);
+  if (plan_.resumable) unstored_seals_.push_back(end->round);
   feeder_->restart(*end);
 }
 

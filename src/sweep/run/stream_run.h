@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "sweep/run/feeder.h"
@@ -62,6 +63,8 @@ class StreamRun {
   void look(Time now);
   /// Looks, and takes the next step in the stream's life, if one is due. Call it every few milliseconds.
   void tick(Time now);
+  /// The results on disk now have the shots before this round. For any thread.
+  void note_stored(Round until) { stored_until_ = until; }
   /// The last step, which `tick` leaves to its caller. The stream's tally must have been stored elsewhere.
   void delete_if_drained();
   /// Lets go of the producer, once the workers have stopped. If the stream stays on the cluster, this saves
@@ -95,7 +98,10 @@ class StreamRun {
   /// Leaves the stream unopened if the cluster doesn't answer: running streams outlast an outage too.
   void open_late();
   void feed(Time now);
-  /// Nodes seal the shot of a producer that was silent for long, as when its machine slept.
+  /// Whether failed shots could still be found again after one more seal.
+  bool may_seal();
+  /// Nodes seal the shot of a producer that was silent for long, as when its machine slept. And a shot that
+  /// a lowered limit leaves no room for is sealed here.
   void restart(const std::string& obstacle);
   void close();
   /// Runs `task` off this thread. No step is taken until it ends.
@@ -116,12 +122,18 @@ class StreamRun {
   std::atomic<Reader*> to_notify_{nullptr};
   Offers offers_;
   Deliveries deliveries_;
+  std::atomic<Round> stored_until_{0};
+  bool waits_for_store_ = false;
 
   std::atomic<Stage> stage_{Stage::kUnopened};
-  std::atomic<bool> in_blocking_task_{false};  ///< While it is set, the four fields below belong to the task.
+  std::atomic<bool> in_blocking_task_{false};  ///< While it is set, the fields below belong to the task.
   std::shared_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
   std::optional<Position> restarted_at_;
+  /// Where shots were sealed after `stored_until_`, if failed shots are kept. Each seal moves all later
+  /// shots. Invariant: the cursor has room for the spans between them, so every counted shot can be drawn
+  /// again.
+  std::deque<Round> unstored_seals_;
   bool half_opened_ = false;  ///< An open got no answer, so the cluster may hold the stream.
   Round sealed_end_ = 0;      ///< All of the stream that was saved. Fixed from kDraining on.
 
