@@ -349,9 +349,11 @@ def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
 
     older, newer = calling_itself("3.4.0"), calling_itself("3.5.0")
     cluster.down()
-    seamgrid("up", "--dir", cluster.directory, env=newer)
-    cluster.kill(2)
     seamgrid("up", "--dir", cluster.directory, env=older)
+    # Node 2 never runs the newer one, since etcd refuses the data of a later version.
+    for node, etcd in enumerate((newer, newer, older)):
+        cluster.kill(node)
+        seamgrid("up", "--dir", cluster.directory, env=etcd)
     assert cluster.node(2)["etcd_voter"]
 
     cluster.kill(2)
