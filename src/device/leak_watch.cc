@@ -1,8 +1,11 @@
 #include "device/leak_watch.h"
 
+#include <cmath>
+
 #include "base/error.h"
 #include "decode/schedule.h"
 #include "model/free_paths.h"
+#include "model/hubs.h"
 #include "model/revised.h"
 #include "rounds/steering.h"
 
@@ -22,6 +25,13 @@ LeakWatch::LeakWatch(const Model& model) : model_(model) {
   repaid_ = (longest_ + for_sound_rounds - 1) / for_sound_rounds;
 }
 
+uint32_t LeakWatch::repaid_by(const Edge& edge, int shift) const {
+  if (shift >= 0) return repaid_;
+  // What an unsure result tells grows with the square of its cost.
+  const double share = static_cast<double>(edge.weight + shift - kMinWeight) / (edge.weight - kMinWeight);
+  return std::ceil(repaid_ * share * share);
+}
+
 void LeakWatch::follow(Round round, Round shot_length, std::span<const uint32_t> shifts, State& state) const {
   if (round == 0) state = {};
   const RoundKind& kind = model_.kind(round, shot_length);
@@ -31,11 +41,12 @@ void LeakWatch::follow(Round round, Round shot_length, std::span<const uint32_t>
     if (shifted_edge(item) >= kind.first_absent()) break;
     const Edge& edge = kind.edges[shifted_edge(item)];
     const int shift = shift_of(item, /*is_guided=*/false);
-    if (edge.weight + shift <= kMinWeight && shift < 0) {
+    if (edge.weight + shift <= kNearlyFree && shift < 0) {
       paths.add(edge);
     } else if (const auto leak = state.leaks.find(edge.from);
-               leak != state.leaks.end() && edge.far == Far::kNextRound && leak->second > repaid_) {
-      onwards[edge.to] = std::max(onwards[edge.to], leak->second - repaid_);
+               leak != state.leaks.end() && edge.far == Far::kNextRound) {
+      const uint32_t repaid = repaid_by(edge, shift);
+      if (leak->second > repaid) onwards[edge.to] = std::max(onwards[edge.to], leak->second - repaid);
     }
   }
   paths.end_round(kind);

@@ -30,6 +30,9 @@ class LeakWatch {
  private:
   explicit LeakWatch(const Model& model);
 
+  /// For an edge in time that isn't nearly free with this shift.
+  uint32_t repaid_by(const Edge& edge, int shift) const;
+
   Model model_;
   uint32_t longest_;  ///< The longest leak that a buffer allows for.
   /// What a sound round repays. So a leak with short breaks counts as one, and the part of the buffer that

@@ -104,6 +104,15 @@ def test_a_leak_that_outlasts_a_buffer_is_refused_unless_that_was_chosen(leaked:
         flips_wrongly(5000, leaked, buffer=300)
 
 
+@pytest.mark.parametrize(("least", "most"), [(0.45, 0.45), (0.4, 0.5), (0.35, 0.5)])
+def test_a_long_leak_is_refused_though_its_chances_are_below_a_half(least: float, most: float) -> None:
+    bits, chances = leaky_shot(5000, slice(900, 4000))
+    chances[chances == 0.5] = np.random.default_rng(1).uniform(least, most, 3100)
+    device = Device(repetition_code(9, 20, 0.003), soft_readout=True, rounds_per_shot=ENDLESS)
+    with pytest.raises(Error, match="leaked for over 256 rounds"):
+        device.end_shot(bits, flip_probabilities=chances)
+
+
 def test_a_leak_that_the_windows_outlast_is_taken() -> None:
     for first in range(600, 1200, 13):
         assert not flips_wrongly(2500, slice(first, first + 256))

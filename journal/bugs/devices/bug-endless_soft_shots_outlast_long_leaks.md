@@ -31,6 +31,16 @@ A refused call must take nothing, so the device first follows the call's rounds 
 **Cost.** Only soft shots of several windows pay. At d=7, in calls of 100 rounds, the caller's thread takes 15 ns for a measurement, up from 8, in three alternating turns on a busy machine.
 We guessed that looking up the edges took that time, but skipping the look-ups gained nothing.
 
-**What remains.** Only edges that cost nothing count, so a long stretch at a chance of 0.4 isn't refused. Each of its rounds costs something, but we didn't measure how much a window then loses.
+**A wrong guess:** that only edges which cost nothing matter, since 256 light ones add up. They don't: with the check's results near random, both parities of the path cost about the same. A leak at a chance of 0.45, or at chances drawn from 0.35 to 0.5, was still decoded wrongly.
+So an edge now counts if it is nearly free, as the decoder has it, and an unsure round repays by the square of its share of the usual cost. These leaks last 2,000 rounds in the script's code, with results as wrong as their chances say, in 150 shots each:
+
+| Chances | Refused | Wrong, of the rest |
+|---|---|---|
+| 0.38, 0.39 or 0.4 | All | |
+| 0.3, 0.33, 0.36 or 0.37 | None | None |
+| Drawn from 0.3, 0.32, 0.34 or 0.35, up to 0.5 | 599 of 600 | None |
+| Drawn from 0, 0.1, 0.2 or 0.27, up to 0.5 | None | None |
+
+**What remains.** That line is a judgement, and 150 shots can't show a loss of under 1%. A leak that moves from check to check counts as several.
 
 **Tests:** `tests/devices/test_soft_refusals.py`, and the script in `tests/bugs/replaced`, which now accepts the refusal. Both fail at c5f07634.
