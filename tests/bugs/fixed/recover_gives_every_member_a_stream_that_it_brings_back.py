@@ -15,9 +15,7 @@ lab.put_back(0, 1, 2)
 lab.start(0, 1, 2, 3, 4)
 assert wait(lambda: "to be rebuilt" in (said := lab.run("recover")[1]) and "No answer" not in said, 120)
 
-code, output = lab.run("recover", "--yes", seconds=600)
+code, output = lab.run("recover", "--yes")
 assert code == 0, output
-assert wait(lambda: sorted(lab.streams().get("night", {}).get("replicas", [])) == [0, 1, 2, 3, 4], 120), (
-    output
-)
+assert wait(lambda: sorted(lab.streams().get("night", {}).get("replicas", [])) == [0, 1, 2, 3, 4], 60), output
 assert lab.read("night", 10, 120) == [(1, shot) for shot in range(10)]

@@ -10,7 +10,7 @@ def answers(node):
     return f"node {node} serves at" in (TMP / f"node{node}.log").read_text()
 
 
-for _ in range(5):
+while True:
     lab.kill(0, 1)
     lab.wipe(0, 1)
     for node in (0, 1):
@@ -24,6 +24,4 @@ for _ in range(5):
     output = recover.communicate()[0]
     if came_in_time:
         break
-else:
-    output = (recover := lab.spawn("recover")).communicate()[0]  # So busy a machine can check only this.
 assert recover.returncode == 0 and "No answer" not in output and "to be rebuilt" in output, output

@@ -10,7 +10,7 @@ lab.write("night", 1, 10)
 lab.stop(0, 1, 2)
 lab.copy(0, 1, 2)
 lab.start(0, 1, 2)
-assert lab.serve(120) and lab.join(3, "add", timeout_s=240)[0] == 0
+assert lab.serve() and lab.join(3, "add")[0] == 0
 stale = shutil.copy(lab.file, TMP / "stale.toml")
 assert lab.run("machine", "remove", 3)[0] == 0
 
@@ -33,7 +33,7 @@ lab.stop(0, 1, 2, 3)
 lab.put_back(0, 1, 2)
 lab.start(0, 1)
 lab.start(2, file=lab.file if CONTROL else stale)
-assert lab.serve(120)
+assert lab.serve()
 code, output = lab.run("recover", "--yes", "--gone", 3)
 assert wait(lambda: is_let_in(1), 60)
 assert not is_let_in(3) or code != 0 or "ode 3" in output, f"etcd lets node 3 in, and recover said: {output}"
