@@ -65,11 +65,7 @@ void print_given_up(const RecoveryReport& report, std::set<std::string>& said) {
   std::fflush(stdout);
 }
 
-int recover(const Options& options) {
-  Administration cluster = Administration::for_recovery(options.cluster_file);
-  cluster.timeout = std::chrono::seconds(options.timeout_s);
-  Recovery recovery(cluster, options.gone);
-  RecoveryReport report = recovery.examine();
+void print_findings(const RecoveryReport& report) {
   for (const auto& [id, runs] : report.runs_left_out) {
     fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
                printable(id), fmt::join(runs, ", jobs/"));
@@ -103,19 +99,6 @@ int recover(const Options& options) {
                report.takes_in_added() ? "They are to be added again."
                                        : "Once all nodes serve, run `machine add` for each again.");
   }
-  std::fflush(stdout);
-  if (!report.has_work()) {
-    if (report.awaits_unnamed) throw Error("streams wait for node {}", fmt::join(report.unnamed, " or "));
-    if (report.unsettled.empty()) {
-      fmt::print("The cluster needs no recovery, and nothing was changed.\n");
-    } else {
-      fmt::print(
-          "The cluster needs no recovery as far as the other nodes know, and nothing was changed. Run this "
-          "again once node {} serves.\n",
-          fmt::join(report.unsettled, ", "));
-    }
-    return 0;
-  }
   if (report.rebuilt) print_catalog(*report.rebuilt);
   if (!report.rebuilt && !report.left.empty())
     fmt::print("The certificate of node {} is yet to be revoked.\n", fmt::join(report.left, ", "));
@@ -125,6 +108,21 @@ int recover(const Options& options) {
         "{}\n",
         fmt::join(report.nameless, ", "));
   }
+  std::fflush(stdout);
+}
+
+void print_no_need(const RecoveryReport& report) {
+  if (report.awaits_unnamed) throw Error("streams wait for node {}", fmt::join(report.unnamed, " or "));
+  if (report.unsettled.empty())
+    return fmt::print("The cluster needs no recovery, and nothing was changed.\n");
+  fmt::print(
+      "The cluster needs no recovery as far as the other nodes know, and nothing was changed. Run this "
+      "again once node {} serves.\n",
+      fmt::join(report.unsettled, ", "));
+}
+
+/// Names the streams that may have lost something, and recovers if `yes`. False if it must look again.
+bool carry_out(Recovery& recovery, RecoveryReport& report, bool yes) {
   std::set<StreamId> named;
   std::set<std::string> said;
   const auto name_doubts = [&] {
@@ -138,12 +136,11 @@ int recover(const Options& options) {
     std::fflush(stdout);
   };
   name_doubts();
-  if (!options.yes) {
-    fmt::print("Nothing was changed. Add --yes to recover.\n");
-    return 0;
-  }
+  if (!yes) return true;
   try {
-    recovery.run(report, name_doubts);
+    const bool has_ended = recovery.run(report, name_doubts);
+    name_doubts();
+    return has_ended;
   } catch (const Error&) {
     name_doubts();
     if (report.takes_in_added()) {  // A second run can't tell those that are members by now from any others.
@@ -152,8 +149,25 @@ int recover(const Options& options) {
     }
     throw;
   }
-  name_doubts();
-  fmt::print("The cluster serves.\n");
+}
+
+int recover(const Options& options) {
+  Administration cluster = Administration::for_recovery(options.cluster_file);
+  cluster.timeout = std::chrono::seconds(options.timeout_s);
+  Recovery recovery(cluster, options.gone);
+  RecoveryReport report = recovery.examine();
+  print_findings(report);
+  if (!report.has_work()) {
+    print_no_need(report);
+    return 0;
+  }
+  while (!carry_out(recovery, report, options.yes)) {
+    fmt::print("Node {} has begun to answer, so the nodes are examined again.\n",
+               fmt::join(report.appeared, ", "));
+    report = recovery.examine();
+    print_findings(report);
+  }
+  fmt::print("{}\n", options.yes ? "The cluster serves." : "Nothing was changed. Add --yes to recover.");
   return 0;
 }
 

@@ -551,6 +551,7 @@ RecoveryReport Recovery::examine() {
     report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now), gone_);
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);
+    if (node.reply) heard_.insert(id);
     if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);
     if (!node.reply || report.rebuilt) continue;
     for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
@@ -567,16 +568,21 @@ RecoveryReport Recovery::examine() {
   const Catalog& catalog = report.rebuilt ? report.rebuilt->catalog : now.catalog;
   note_doubts(now, catalog, report);
   note_given_up(now, report);
-  const bool is_healthy = !report.has_work();
+  has_found_work_ |= report.has_work();
   for (const NodeId id : gone_) {
-    if (is_member(id) || catalog.members.contains(id) || !cluster_.has_valid_certificate(id, catalog))
-      continue;
+    if (is_member(id) || catalog.members.contains(id)) continue;
     const bool is_listed = cluster_.cluster().members().contains(id) ||
                            std::ranges::any_of(now.nodes | std::views::values, [&](const auto& node) {
                              return node.reply && std::ranges::count(node.reply->listed, id) != 0;
                            });
     // An earlier run may have ended between its rebuild, which removed the machine, and the revocation.
-    (is_listed || (is_healthy && !catalog.has_removed(id)) ? report.spared : report.left).push_back(id);
+    const bool is_spared = is_listed || (!has_found_work_ && !catalog.has_removed(id));
+    try {
+      if (!cluster_.has_valid_certificate(id, catalog)) continue;
+    } catch (const Error&) {
+      if (!is_spared) throw;  // Its file is damaged. Better now than after changes that it would cut short.
+    }
+    (is_spared ? report.spared : report.left).push_back(id);
   }
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
@@ -588,20 +594,24 @@ RecoveryReport Recovery::examine() {
   return report;
 }
 
-void Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubts) const {
+bool Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubts) {
   if (report.rebuilt) rebuild_catalog(report);
-  if (!resume_streams(report, on_doubts, /*may_give_up=*/report.rebuilt.has_value())) {
+  Resumption outcome = resume_streams(report, on_doubts, /*may_give_up=*/report.rebuilt.has_value());
+  if (outcome == Resumption::kMissedMove) {
     spdlog::info("a journal has moves that its node's copy lacked, so the catalog is rebuilt once more");
     ClusterStatus now = status();
     report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now), gone_);
     rebuild_catalog(report);
-    resume_streams(report, on_doubts, /*may_give_up=*/false);
+    outcome = resume_streams(report, on_doubts, /*may_give_up=*/false);
   }
+  if (outcome == Resumption::kNodeAppeared) return false;
   if (!cluster_.cluster().credentials.empty()) {
     for (const NodeId id : report.left) cluster_.see_off(id);
   }
-  if (!report.takes_in_added()) return;
-  for (const NodeId id : report.added) cluster_.take_in(id);
+  if (report.takes_in_added()) {
+    for (const NodeId id : report.added) cluster_.take_in(id);
+  }
+  return true;
 }
 
 void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
@@ -632,8 +642,8 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
                               RebuildCatalog{base, rebuilt.catalog, kProgramVersion}, kRequestTimeout);
 }
 
-bool Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts,
-                              bool may_give_up) const {
+Recovery::Resumption Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts,
+                                              bool may_give_up) {
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
   ClusterStatus now;
@@ -645,12 +655,18 @@ bool Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       return std::ranges::all_of(now.nodes | std::views::keys,
                                  [&](NodeId id) { return is_absent(id) || predicate(id); });
     };
-    if (!all_present([&](NodeId id) {
-          const std::optional<NodeStatus>& node = now.nodes.at(id).reply;
-          return node && (node->settled || has_full_disk(*node)) && node->catalog.lineage.base >= base;
-        })) {
-      return false;
+    const bool have_catalog = all_present([&](NodeId id) {
+      const std::optional<NodeStatus>& node = now.nodes.at(id).reply;
+      return node && (node->settled || has_full_disk(*node)) && node->catalog.lineage.base >= base;
+    });
+    if (have_catalog ||
+        !report.rebuilt) {  // A new look would take a rebuild that is under way for a failure.
+      for (const auto& [id, node] : now.nodes) {
+        if (node.reply && is_absent(id) && heard_.insert(id).second) report.appeared.push_back(id);
+      }
     }
+    if (!report.appeared.empty()) return true;
+    if (!have_catalog) return false;
     if (may_give_up && has_missed_a_move(now)) return true;
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
     std::set<StreamId> waiting = doubts;
@@ -687,7 +703,8 @@ bool Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     }
     return false;
   });
-  return !may_give_up || !has_missed_a_move(now);
+  if (!report.appeared.empty()) return Resumption::kNodeAppeared;
+  return may_give_up && has_missed_a_move(now) ? Resumption::kMissedMove : Resumption::kDone;
 }
 
 }  // namespace seamgrid

@@ -14,7 +14,9 @@ struct GivenUpStream {
 struct RecoveryReport {
   std::vector<NodeId> present;
   std::vector<NodeId> absent;
-  /// Those, and the nodes that don't follow the catalog. None of them can say what the catalog lacks.
+  /// Those of them that began to answer during the recovery.
+  std::vector<NodeId> appeared;
+  /// The absent, and the nodes that don't follow the catalog. None of them can say what the catalog lacks.
   std::vector<NodeId> unsettled;
   /// The absent that the cluster file doesn't name. Nothing tells whether the file is old, or the disks are.
   std::vector<NodeId> unnamed;
@@ -89,20 +91,30 @@ class Recovery {
   /// Changes nothing. Throws `Error` if the nodes that answer are too few, or have nothing to recover from.
   RecoveryReport examine();
   /// Returns once the nodes that answered serve. `report` gains what it finds on the way, and `on_doubts`
-  /// is called before any of those streams gives up what it has lost.
-  void run(
-      RecoveryReport& report, const std::function<void()>& on_doubts = [] {}) const;
+  /// is called before any of those streams gives up what it has lost. Returns false as soon as an absent node
+  /// has `appeared`, which may have the newest data: `examine` and `run` again then. Each node causes that
+  /// once.
+  bool run(RecoveryReport& report, const std::function<void()>& on_doubts);
 
  private:
+  enum class Resumption : uint8_t {
+    kDone,
+    kMissedMove,  ///< Some journal has a move that the rebuilt catalog lacks.
+    kNodeAppeared,
+  };
+
   ClusterStatus status() const;
   /// Like `Administration::wait_for`, but a timeout says what `last`, as `done` left it, shows to be amiss.
   void wait_for(std::string_view what, const ClusterStatus& last, const std::function<bool()>& done) const;
   void rebuild_catalog(RecoveryReport& report) const;
-  /// False if it `may_give_up`, and some journal has a move that the rebuilt catalog lacks.
-  bool resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts, bool may_give_up) const;
+  /// Only if it `may_give_up` does it end for a missed move.
+  Resumption resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts, bool may_give_up);
 
   Administration& cluster_;
   const std::set<NodeId> gone_;
+  // Over all looks so far.
+  std::set<NodeId> heard_;
+  bool has_found_work_ = false;
 };
 
 }  // namespace seamgrid
