@@ -99,9 +99,9 @@ class Upgrade:
         self.hold("before the upgrade")
         before = self.cluster.status()
         for node in before["nodes"]:
-            assert self.cluster.status()["cluster_version"] == before["cluster_version"] < 5
+            assert self.cluster.status()["cluster_version"] == before["cluster_version"] < 6
             self.upgrade_node(node["id"])
-        wait_until(lambda: self.cluster.status()["cluster_version"] == 5)
+        wait_until(lambda: self.cluster.status()["cluster_version"] == 6)
         self.check_client(PROGRAM)
         self.hold("a new client has used a new stream")
         self.check_job()

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -75,12 +76,17 @@ struct Limits {
 struct ClusterFile {
   /// Tells this cluster from another that comes to use the same addresses.
   std::string name;
+  /// Only `seamgrid init` writes it: 0, spelled "new", until the cluster is founded, and then its
+  /// `Catalog::identity`.
+  std::optional<uint64_t> id;
   /// Sorted by id. They found the cluster; from then on the catalog says who belongs to it.
   std::vector<Member> nodes;
   /// Copies of each new stream. With 3 or 5, throughput grows with the machines. It is off, for one copy on
   /// every node, because a stream then survives any minority of the cluster. Set it past five machines. See
   /// journal/measurements/scaling.md.
   uint32_t replicas = 0;
+  /// `resume = "all"`: after a restart, a disk counts only once every node has confirmed it.
+  bool resumes_with_all = false;
   Limits limits;
   /// The directory of certificates. Empty for a cluster without TLS, whose hosts are all loopback.
   Path credentials;
@@ -91,6 +97,8 @@ struct ClusterFile {
   /// Throws `Error` if there is no such node.
   const Member& node(NodeId id) const;
   std::map<NodeId, Member> members() const;
+  /// Whether it is the file of another cluster than the one with this `Catalog::identity`, if both say.
+  bool excludes(uint64_t identity) const { return identity != 0 && id.value_or(0) != 0 && id != identity; }
 };
 
 /// A member whose other ports follow the one in `address`.

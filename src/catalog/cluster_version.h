@@ -13,9 +13,10 @@ enum class ClusterVersion : uint32_t {
   k3 = 3,  ///< Racks, and the messages that came with them.
   k4 = 4,  ///< The rule `ensemble`, and the formats and messages that came with it.
   k5 = 5,  ///< Models of versions above 5, and the formats and messages that came with them.
+  k6 = 6,  ///< The cluster file's `id`, and the formats and messages that came with it.
 };
 
 /// The newest that this program understands.
-constexpr ClusterVersion kProgramVersion = ClusterVersion::k5;
+constexpr ClusterVersion kProgramVersion = ClusterVersion::k6;
 
 }  // namespace seamgrid

@@ -18,7 +18,8 @@ ClientState::ClientState(const ClusterFile& cluster, ClientOptions options)
 }
 
 std::unique_ptr<ClientThread> ClientState::start_thread(ClientThread::Pace pace) {
-  const wire::Hello hello{.cluster = cluster_.name, .client = options_.name};
+  const wire::Hello hello{
+      .cluster = cluster_.name, .client = options_.name, .cluster_id = cluster_.id.value_or(0)};
   const std::function<void(const std::vector<Member>&)> on_members = [this](const auto& heard) {
     const auto known = std::ranges::find(heard_members_, heard);
     members_ = known == heard_members_.end() ? &heard_members_.emplace_back(heard) : &*known;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <charconv>
 #include <set>
 
 #include "base/error.h"
@@ -24,6 +25,8 @@ constexpr std::array<std::pair<std::string_view, uint16_t Member::*>, 4> kOtherP
     {"etcd_peer_port", &Member::etcd_peer_port},
     {"page_port", &Member::page_port},
 }};
+
+std::string id_text(uint64_t id) { return id == 0 ? "new" : fmt::format("{:016x}", id); }
 
 /// `LimitsType` is `Limits`, const or not.
 template <class LimitsType>
@@ -83,13 +86,23 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
   return member;
 }
 
+uint64_t read_id(const TomlValue& value) {
+  const std::string text = value.text();
+  uint64_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (text != id_text(id)) value.fail("isn't one that `seamgrid init` has written");
+  return id;
+}
+
 TomlTable read_table(const Path& path) {
-  return TomlTable::read(path, kClusterFileVersion,
-                         {"version", "name", "replicas", "credentials", "page_host", "limits", "nodes"});
+  return TomlTable::read(
+      path, kClusterFileVersion,
+      {"version", "name", "id", "replicas", "credentials", "page_host", "limits", "nodes"});
 }
 
 void write_with_credentials(const Path& path, const ClusterFile& cluster, const std::string& credentials) {
   std::string text = fmt::format("version = {}\nname = {}\n", kClusterFileVersion, toml_quoted(cluster.name));
+  if (cluster.id) text += fmt::format("id = {}\n", toml_quoted(id_text(*cluster.id)));
   if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
   if (!cluster.credentials.empty()) text += fmt::format("credentials = {}\n", toml_quoted(credentials));
   text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
@@ -110,6 +123,20 @@ void write_with_credentials(const Path& path, const ClusterFile& cluster, const 
     }
   }
   replace_file(path, bytes_of(text));
+}
+
+void edit_cluster_file(const Path& path, const std::function<void(ClusterFile&)>& edit) {
+  ClusterFile cluster = read_cluster_file(path);
+  edit(cluster);
+  const TomlTable table = read_table(path);
+  const auto credentials = table.find("credentials");
+  struct stat before {};
+  if (stat(path.c_str(), &before) != 0) throw_errno("can't examine " + path.string());
+  // A link to the file must stay one.
+  write_with_credentials(std::filesystem::canonical(path), cluster, credentials ? credentials->text() : "");
+  // Nodes may read it as other users. Only root can give it away, and some file systems have no modes.
+  std::ignore = chown(path.c_str(), geteuid() == 0 ? before.st_uid : geteuid(), before.st_gid);
+  std::ignore = chmod(path.c_str(), before.st_mode & ACCESSPERMS);
 }
 
 }  // namespace
@@ -134,6 +161,7 @@ ClusterFile read_cluster_file(const Path& path) {
   const TomlTable table = read_table(path);
   ClusterFile cluster;
   cluster.name = table.at("name").text();
+  if (const auto given = table.find("id")) cluster.id = read_id(*given);
   if (const auto given = table.find("credentials")) {
     cluster.credentials = std::filesystem::absolute(path).parent_path() / given->text();
   }
@@ -173,17 +201,11 @@ void write_cluster_file(const Path& path, const ClusterFile& cluster) {
 }
 
 void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& nodes) {
-  ClusterFile cluster = read_cluster_file(path);
-  cluster.nodes = nodes;
-  const TomlTable table = read_table(path);
-  const auto credentials = table.find("credentials");
-  struct stat before {};
-  if (stat(path.c_str(), &before) != 0) throw_errno("can't examine " + path.string());
-  // A link to the file must stay one.
-  write_with_credentials(std::filesystem::canonical(path), cluster, credentials ? credentials->text() : "");
-  // Nodes may read it as other users. Only root can give it away, and some file systems have no modes.
-  std::ignore = chown(path.c_str(), geteuid() == 0 ? before.st_uid : geteuid(), before.st_gid);
-  std::ignore = chmod(path.c_str(), before.st_mode & ACCESSPERMS);
+  edit_cluster_file(path, [&](ClusterFile& cluster) { cluster.nodes = nodes; });
+}
+
+void set_id_in_cluster_file(const Path& path, uint64_t id) {
+  edit_cluster_file(path, [&](ClusterFile& cluster) { cluster.id = id; });
 }
 
 void check_host(const std::string& host) {

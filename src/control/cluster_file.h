@@ -9,8 +9,9 @@ constexpr int64_t kClusterFileVersion = 1;
 /// Throws `Error`, naming the file and the line.
 ClusterFile read_cluster_file(const Path& path);
 void write_cluster_file(const Path& path, const ClusterFile& cluster);
-/// Keeps the file's other settings as they now are.
+// These keep the file's other settings as they now are.
 void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& nodes);
+void set_id_in_cluster_file(const Path& path, uint64_t id);
 
 /// Throws `Error` unless `host` can be one machine's name or numeric address.
 void check_host(const std::string& host);

@@ -31,13 +31,14 @@ class ControlClient {
     Link(const ControlClient& client, const Member& node)
         : cluster_(client.cluster_),
           known_nodes_(client.known_nodes_),
+          cluster_id_(client.cluster_id_),
           node_(node.id),
           http_({node.host, node.control_port}, client.tls_) {}
 
     /// As `ControlClient::ask`.
     template <class Reply, class Request>
     Reply ask(const Request& request, Duration timeout) {
-      return unpack<Reply>(bytes_of(post({cluster_, request, known_nodes_}, timeout)));
+      return unpack<Reply>(bytes_of(post({cluster_, request, known_nodes_, cluster_id_}, timeout)));
     }
 
    private:
@@ -45,12 +46,16 @@ class ControlClient {
 
     std::string cluster_;
     uint32_t known_nodes_;
+    uint64_t cluster_id_;
     NodeId node_;
     HttpClient http_;
   };
 
   ControlClient(const ClusterFile& cluster, TlsIdentity tls)
-      : cluster_(cluster.name), known_nodes_(cluster.nodes.size()), tls_(std::move(tls)) {}
+      : cluster_(cluster.name),
+        known_nodes_(cluster.nodes.size()),
+        cluster_id_(cluster.id.value_or(0)),
+        tls_(std::move(tls)) {}
 
   /// Throws `Error` if the node refuses, and `Unavailable` if it is worth asking again or elsewhere.
   template <class Reply, class Request>
@@ -88,6 +93,7 @@ class ControlClient {
  private:
   std::string cluster_;
   uint32_t known_nodes_;
+  uint64_t cluster_id_;
   TlsIdentity tls_;
 };
 

@@ -29,6 +29,7 @@ struct ControlBackend {
       change;
   std::function<void(const RebuildCatalog&)> rebuild;
   std::function<void(const AcceptLosses&)> accept_losses;
+  std::function<void(const FoundCluster&)> found;
   // For jobs. See `JobHost`.
   const CatalogCopy* catalog = nullptr;
   std::function<bool()> follows_catalog;

@@ -52,13 +52,20 @@ struct AskWrites {
   SG_FIELDS(etcd_member, after, through)
 };
 
+/// Lets an empty node take part in founding a cluster. Only for one that reports `EtcdReport::awaits_order`.
+struct FoundCluster {
+  uint64_t instance = 0;  ///< Its `EtcdReport::instance`, so that the order holds for no later run.
+  SG_FIELDS(instance)
+};
+
 struct ControlRequest {
   std::string cluster;  ///< The cluster's name.
   std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest,
-               AskWrites>
+               AskWrites, FoundCluster>
       body;
   uint32_t known_nodes = 0;  ///< How many the caller's cluster file has. Releases before 0.4.0 don't say.
-  SG_FIELDS(cluster, body, known_nodes)
+  uint64_t cluster_id = 0;   ///< That of the caller's cluster file, or 0.
+  SG_FIELDS(cluster, body, known_nodes, cluster_id)
 };
 
 /// The answer to `AskStatus`. A user sees only their own streams in it.

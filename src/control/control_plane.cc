@@ -82,7 +82,7 @@ class ControlPlane::State {
   const std::map<NodeId, Member>& later_members() const { return later_members_; }
 
   bool owns_unnamed_journal() const { return directory_.is_of_first_release(); }
-  size_t disks_nodes() const { return directory_.known_nodes(); }
+  const DataDirectory& directory() const { return directory_; }
   void on_journal_named() { awaits_journals_name_ = false; }
 
   bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
@@ -288,6 +288,11 @@ class ControlPlane::State {
                   if (handlers_.on_losses_accepted)
                     on_loop(std::bind_front(handlers_.on_losses_accepted, order));
                 },
+            .found =
+                [this](const FoundCluster& order) {
+                  supervisor_.allow_founding(order.instance);
+                  supervisor_loop_->wake();
+                },
             .catalog = &copy_,
             .follows_catalog = [this] { return follower_.following(); },
             .down = [this] { return down_.get(); },
@@ -300,6 +305,7 @@ class ControlPlane::State {
   }
 
   void announce(const std::vector<StreamId>& changed) {
+    directory_.compare_file_with(*catalog_);
     if (has_credentials_) seen_members_.set(with_members(seen_members_.get(), *catalog_));
     if (const auto serials = catalog_->revoked_serials(); refused_ != serials)
       etcd_->refuse(refused_ = serials);
@@ -535,7 +541,7 @@ Caller ControlPlane::identify(const std::string& peer_name) const {
 bool ControlPlane::owns_unnamed_journal() const { return state_->owns_unnamed_journal(); }
 void ControlPlane::on_journal_named() { state_->on_journal_named(); }
 
-size_t ControlPlane::disks_nodes() const { return state_->disks_nodes(); }
+const DataDirectory& ControlPlane::directory() const { return state_->directory(); }
 
 bool ControlPlane::is_awaited_node(const std::string& peer_name) const {
   return state_->is_awaited_node(catalog(), peer_name);

@@ -97,8 +97,7 @@ class ControlPlane {
   void on_journal_named();
   /// See `DataDirectory::is_of_first_release`.
   bool owns_unnamed_journal() const;
-  /// See `DataDirectory::known_nodes`.
-  size_t disks_nodes() const;
+  const DataDirectory& directory() const;
 
   /// Of this node's etcd processes, those that have ended included.
   double etcd_cpu_seconds() const;

@@ -89,10 +89,11 @@ Bytes ControlService::answer(const HttpRequest& http) const {
     return pack(looks ? backend_.look_for(*wanted->look_for) : backend_.etcd_report());
   }
   backend_.catalog->read([&](const IndexedCatalog& catalog) {
-    check_is_callers_cluster(*catalog, cluster_, backend_.disks_nodes, request.known_nodes);
+    check_is_callers_cluster(*catalog, cluster_, *backend_.directory,
+                             {request.cluster_id, request.known_nodes});
     if (std::holds_alternative<CatalogChange>(request.body) ||
         std::holds_alternative<JobRequest>(request.body))
-      check_is_files_cluster(*catalog, cluster_);
+      check_is_files_cluster(*catalog, cluster_, *backend_.directory);
   });
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
   if (const auto* wanted = std::get_if<JobRequest>(&request.body)) {
@@ -103,6 +104,11 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   if (const auto* wanted = std::get_if<AskWrites>(&request.body)) {
     if (caller.role != Caller::Role::kNode) throw Error("only a node may follow the catalog");
     return pack(backend_.writes(*wanted));
+  }
+  if (const auto* order = std::get_if<FoundCluster>(&request.body)) {
+    if (caller.role == Caller::Role::kUser) throw Error("only the administrator may found a cluster");
+    backend_.found(*order);
+    return pack(true);
   }
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");

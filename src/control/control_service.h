@@ -5,6 +5,7 @@
 #include "catalog/copy.h"
 #include "catalog/keys.h"
 #include "control/control_client.h"
+#include "control/data_directory.h"
 #include "control/http_server.h"
 
 namespace seamgrid {
@@ -24,10 +25,11 @@ class ControlService {
     std::function<Catalog(const Caller&, const CatalogChange&)> change;
     std::function<void(const RebuildCatalog&)> rebuild;
     std::function<void(const AcceptLosses&)> accept_losses;
+    std::function<void(const FoundCluster&)> found;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;
     std::function<std::vector<EtcdEntry>(const AskWrites&)> writes;
     const CatalogCopy* catalog = nullptr;
-    size_t disks_nodes = 0;  ///< See `DataDirectory::known_nodes`.
+    const DataDirectory* directory = nullptr;
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);

@@ -22,8 +22,16 @@ struct SavedCatalog {
   std::vector<NodeId> known_nodes;
   std::vector<NodeId>
       listed;  ///< In that run's cluster file, but for ids that have since been used elsewhere.
-  SG_FIELDS(cluster, node, catalog, known_nodes, listed)
+  /// The `digest_of` that file's nodes, if `DataDirectory::file_has_matched`, or else 0.
+  uint64_t matched_file = 0;
+  SG_FIELDS(cluster, node, catalog, known_nodes, listed, matched_file)
 };
+
+uint64_t digest_of(const std::vector<Member>& nodes) {
+  std::map<NodeId, std::string> addresses;
+  for (const Member& node : nodes) addresses[node.id] = to_string(node.address());
+  return checksum(pack(addresses));
+}
 
 std::optional<SavedCatalog> read_saved(const Files& files) {
   if (!files.exists(kCatalogFile)) return std::nullopt;
@@ -60,6 +68,8 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
     }
     is_of_first_release_ = loaded_.version == ClusterVersion::k1;
     convert_stored(loaded_);
+    *file_has_matched_ = saved->matched_file == digest_of(listed_);
+    compare_file_with(loaded_);
   } else {
     loaded_.members = cluster.members();
   }
@@ -70,12 +80,22 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
   known_nodes_.assign(known.begin(), known.end());
 }
 
+void DataDirectory::compare_file_with(const Catalog& catalog) {
+  if (*file_has_matched_ || catalog.revision == 0) return;
+  const auto is_member = [&](const Member& node) {
+    return catalog.members.contains(node.id) && !is_listed_elsewhere(node, catalog.members);
+  };
+  *file_has_matched_ = 2 * listed_.size() > catalog.members.size() && std::ranges::all_of(listed_, is_member);
+}
+
 std::string DataDirectory::record_of(const Catalog& catalog) const {
   std::vector<NodeId> listed;
   for (const Member& member : listed_) {
     if (!is_listed_elsewhere(member, catalog.members)) listed.push_back(member.id);
   }
-  return write_record(std::tie(cluster_, self_, catalog, known_nodes_, listed), catalog.version);
+  const uint64_t matched_file = file_has_matched() ? digest_of(listed_) : 0;
+  return write_record(std::tie(cluster_, self_, catalog, known_nodes_, listed, matched_file),
+                      catalog.version);
 }
 
 void DataDirectory::save(const std::string& record) const { files_->replace(kCatalogFile, bytes_of(record)); }

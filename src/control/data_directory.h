@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "catalog/catalog.h"
@@ -31,6 +32,12 @@ class DataDirectory {
   /// releases saved none.
   const std::map<NodeId, Member>& last_listed() const { return last_listed_; }
 
+  /// Whether the cluster file has ever, as far as this disk knows, listed most of the members and no other
+  /// machine. However old it is by now, it was then written for this cluster. Any thread may ask.
+  bool file_has_matched() const { return *file_has_matched_; }
+  /// For each catalog that the node gets.
+  void compare_file_with(const Catalog& catalog);
+
   /// What `save` takes, for a catalog that was read from etcd since the node started.
   std::string record_of(const Catalog& catalog) const;
   void save(const std::string& record) const;
@@ -52,6 +59,7 @@ class DataDirectory {
   std::vector<NodeId> known_nodes_;  ///< The cluster file's, and all that the disk knew at the start.
   std::vector<Member> listed_;       ///< The cluster file's.
   std::map<NodeId, Member> last_listed_;
+  std::unique_ptr<std::atomic<bool>> file_has_matched_ = std::make_unique<std::atomic<bool>>(false);
 };
 
 }  // namespace seamgrid

@@ -18,6 +18,7 @@
 #include "control/certificates.h"
 #include "control/cluster_status.h"
 #include "control/etcd/process.h"
+#include "control/founding.h"
 #include "control/free_ports.h"
 
 namespace seamgrid {
@@ -222,6 +223,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
     }
     ClusterStatus status = gather_status(cluster, client, 2s, CatalogCopies::kNewest);
     status.overlook_reserves();
+    if (cluster.id.value_or(0) == 0) order_founding(client, status);
     for (const auto& [id, node] : status.nodes) {
       if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > kMostFailedStarts) {
         throw Error("node {}: {}; the nodes were left running", id, status.problem(id));
@@ -230,7 +232,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
     const auto awaited = std::ranges::find_if(wanted, [&](const Member& node) {
       if (!status.nodes.contains(node.id)) return false;
       // If this folder is a copy, the original's node may be the one that answers.
-      if (status.healthy(node.id))
+      if (options.awaits_service ? status.healthy(node.id) : status.nodes.at(node.id).reply.has_value())
         return started.contains(node.id) && status.nodes.at(node.id).reply->pid != started.at(node.id);
       return started.contains(node.id) || !can_do_without(status, node.id) || pids(node.id).empty();
     });

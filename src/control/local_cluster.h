@@ -27,6 +27,8 @@ struct LocalClusterOptions {
   Path program = "/proc/self/exe";
   /// Otherwise the nodes die with the thread that called `up`, however it ends.
   bool detached = true;
+  /// Otherwise `up` returns once the nodes answer, as for those that will need `seamgrid recover`.
+  bool awaits_service = true;
 };
 
 /// A cluster on this machine's loopback, with all its files in one directory.

@@ -132,10 +132,11 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .change = std::bind_front(change, backend),
                                        .rebuild = backend.rebuild,
                                        .accept_losses = backend.accept_losses,
+                                       .found = backend.found,
                                        .jobs = std::bind_front(&JobService::answer, host),
                                        .writes = std::bind_front(&WriteRelay::answer, &relay_),
                                        .catalog = backend.catalog,
-                                       .disks_nodes = directory().known_nodes(),
+                                       .directory = &directory_,
                                    });
 }
 

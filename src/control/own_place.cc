@@ -8,7 +8,6 @@
 
 #include "control/control_client.h"
 #include "control/credentials.h"
-#include "control/data_directory.h"
 #include "control/etcd/etcd.h"
 
 namespace seamgrid {
@@ -72,17 +71,23 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
   return listed != members.end() && etcd_peer_address(listed->second) != etcd_peer_address(node);
 }
 
-void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster, size_t disks_nodes,
-                              size_t callers_nodes) {
+void check_is_callers_cluster(const Catalog& catalog, const ClusterFile& cluster,
+                              const DataDirectory& directory, const MeantCluster& meant) {
+  if (meant.id != 0 && catalog.identity != 0 && meant.id != catalog.identity) {
+    throw Unavailable("its cluster has the same name, but the id {:016x}, not {:016x}", catalog.identity,
+                      meant.id);
+  }
   const size_t ever = std::max({catalog.members.size() + catalog.former_members.size(), cluster.nodes.size(),
-                                catalog.has_all_former_members ? 0 : disks_nodes});
-  if (callers_nodes <= 2 * ever) return;
+                                catalog.has_all_former_members ? 0 : directory.known_nodes()});
+  if (meant.nodes <= 2 * ever) return;
   throw Unavailable(
       "it knows only {} of the cluster's {} nodes; give it and its callers the present cluster file", ever,
-      callers_nodes);
+      meant.nodes);
 }
 
-void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster) {
+void check_is_files_cluster(const Catalog& catalog, const ClusterFile& cluster,
+                            const DataDirectory& directory) {
+  if (directory.file_has_matched()) return;
   std::set<NodeId> unknown;
   for (const Member& node : cluster.nodes) {
     if (!catalog.members.contains(node.id) && !catalog.has_removed(node.id)) unknown.insert(node.id);
@@ -108,7 +113,15 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
   const auto is_in_place = [&](const Member& each) {
     return own.members.contains(each.id) && !is_listed_elsewhere(each, own.members);
   };
-  if (is_member && is_in_place(node)) {
+  if (cluster.excludes(own.identity)) {
+    spdlog::error(
+        "this directory is of the cluster with id {:016x}, but the cluster file has {:016x}, so the node "
+        "serves "
+        "nothing until most of the file's nodes do. It then sets the data aside. If the file is wrong, "
+        "restart "
+        "the node with the right one",
+        own.identity, *cluster.id);
+  } else if (is_member && is_in_place(node)) {
     // An id may have been used again elsewhere, since the directory or the file was made. Most ids haven't.
     std::map<NodeId, Member> moved;
     for (const Member& each : cluster.nodes) {
@@ -146,7 +159,8 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
   std::map<NodeId, Member> others = cluster.members();
   others.erase(self);
   const auto has_moved_it = [&](const EtcdReport& other) {
-    return other.identity == own.identity && other.revision > own.revision &&
+    return other.identity == own.identity && !cluster.excludes(own.identity) &&
+           other.revision > own.revision &&
            (other.members.contains(self) ? !is_listed_elsewhere(node, other.members) : !is_member);
   };
   for (;; std::this_thread::sleep_for(500ms)) {

@@ -303,6 +303,8 @@ void Session::dispatch(wire::ToNode& message) {
 void Session::handle(const wire::Hello& hello) {
   const std::string& certified = channel_.connection()->peer_name();
   if (parts_.turns_clients_away() && !is_a_nodes(certified)) return channel_.close();
+  // An empty node can't yet say whose it will be.
+  if (hello.cluster_id != 0 && parts_.control.catalog().identity == 0) return channel_.close();
   is_stranger_ =
       hello.from && !hello.borrows_units && !hello.is_generator && parts_.control.is_awaited_node(certified);
   const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
@@ -312,9 +314,9 @@ void Session::handle(const wire::Hello& hello) {
                 wire::Rejected::kMisdirected, parts_.self, parts_.cluster.name);
   }
   if (!hello.from && !hello.borrows_units) {
-    check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.disks_nodes(),
-                             hello.known_nodes);
-    check_is_files_cluster(parts_.control.catalog(), parts_.cluster);
+    check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.directory(),
+                             {hello.cluster_id, hello.known_nodes});
+    check_is_files_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.directory());
   }
   if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||
       (hello.is_generator && !hello.from))

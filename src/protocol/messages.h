@@ -40,7 +40,8 @@ struct Hello {
   /// an earlier release never sends.
   bool is_generator = false;
   uint32_t known_nodes = 0;  ///< How many a client takes the cluster to have.
-  SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator, known_nodes)
+  uint64_t cluster_id = 0;   ///< That of a client's cluster file, or 0.
+  SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator, known_nodes, cluster_id)
 };
 
 /// The answer to Hello. It comes again when the members change.

@@ -159,6 +159,9 @@ def test_a_wiped_node_with_its_first_file_keeps_up_no_second_cluster(
     put_back(cluster, 0, None)
     with ExitStack() as running:
         wiped = running.enter_context(run_node(first, 0))
+        if not others_run:
+            wait_until(lambda: "`seamgrid init`" in (first.node(0)["problem"] or ""))
+            first.run("init")  # By mistake.
         wait_until(lambda: first.node(0)["state"] == "serving")
         if others_run:
             check(first, "stream", 1)

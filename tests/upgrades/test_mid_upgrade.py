@@ -54,7 +54,7 @@ def test_the_version_rises_once_every_member_is_upgraded(cluster: Cluster) -> No
         assert cluster.status()["cluster_version"] == 2
         cluster.kill(node)
         cluster.up("--only", node)
-    wait_until(lambda: cluster.status()["cluster_version"] == 5)
+    wait_until(lambda: cluster.status()["cluster_version"] == 6)
 
 
 def test_no_job_is_accepted_whose_keys_an_older_node_would_ignore(cluster: Cluster, tmp_path: Path) -> None:

@@ -109,7 +109,7 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
             finish(client, stored, name)
         check(client, stored, name)
 
-    wait_until(lambda: cluster.status()["cluster_version"] == 5)
+    wait_until(lambda: cluster.status()["cluster_version"] == 6)
     producer = client.open_producer("new", stored.circuit)
     producer.append_shots(stored.arrays["shots"])
     producer.close(TIMEOUT)
@@ -145,7 +145,7 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     words = [PROGRAM, "node", "--cluster", cluster.file, "--id", "2", "--dir", data, "--units", "1"]
     with subprocess.Popen(words, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"}) as node:
         try:
-            wait_until(lambda: cluster.status()["cluster_version"] == 5)
+            wait_until(lambda: cluster.status()["cluster_version"] == 6)
             time.sleep(5)  # It could have saved the upgraded catalog by now.
         finally:
             kill(node.pid)

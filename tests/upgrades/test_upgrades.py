@@ -47,7 +47,7 @@ def test_a_new_clients_streams_and_job_stop_no_upgrade(old_cluster: Cluster, tmp
     wait_until(lambda: all(saved_catalog_names(cluster, node, "the-last") for node in (1, 2)))
     for node in (1, 2):
         upgrade(cluster, node)
-    wait_until(lambda: cluster.status()["cluster_version"] == 5)
+    wait_until(lambda: cluster.status()["cluster_version"] == 6)
     wait_until(lambda: any(job in each["name"] and each["confirmed"] for each in cluster.status()["streams"]))
     check(cluster, "the-last", 1)
 
@@ -80,4 +80,4 @@ def test_recover_shuts_out_no_member_that_has_yet_to_be_upgraded(old_cluster: Cl
     assert cluster.status()["cluster_version"] == version
     run_release(commit, "up", "--dir", cluster.directory, "--units", 1).check_returncode()
     upgrade(cluster, 2)
-    wait_until(lambda: cluster.status()["cluster_version"] == 5)
+    wait_until(lambda: cluster.status()["cluster_version"] == 6)

@@ -19,8 +19,14 @@ If the others were away, and it has founded, it ends with an error once a larger
 The node then can't tell that it isn't new, but its clients can. Each greeting and command says how many nodes the caller knows, from its file or from the cluster.
 A node that has never known half as many turns it away, and says why. So no client with the present file, and none that was running, has anything acknowledged there. The same test shows it. It costs two fields. 0.2.0 recorded no removals, which [needs more care](../upgrades/bug-an_old_file_works_on_a_cluster_that_shrank_before_the_upgrade.md).
 
-**What is left, and why no fix is possible:** A new client that has the first file too, or is of an earlier release. Every byte that the node and the first kind of client hold is then as on the cluster's first day, and nobody else speaks.
-Only an operator's order to found a cluster could tell the two apart, and every script that starts one would have to give it. `tests/bugs/open/a_wiped_founder_acknowledges_nothing_to_its_first_file.py` shows it.
+## With the first file at both ends
 
-A second reader found one gap in that: in the script, the folder of credentials has the later nodes' certificates. We built no guard on them. `machine add` writes them together with the file, so a machine that missed the one has missed the others.
-And a folder that has them beside a file of one node is also what an operator leaves who starts afresh with fewer machines, which must work.
+That left a new client that has the first file too, or is of an earlier release. Every byte that the node and the client hold is then as on the cluster's first day, and nobody else speaks.
+
+**Wrong guess:** That no fix was possible, since every script that starts a cluster would have to give an order to found it. Only those of one or two machines must.
+
+**Not chosen:** A guard on the later nodes' certificates in the folder of credentials. `machine add` writes them together with the file, so a machine that missed the one has missed the others.
+
+**Fix:** [`seamgrid init`](../../decisions/founding.md). That entry lists the holes that remain.
+
+**Tests:** `tests/cluster/test_founding.py`, and `a_wiped_founder_acknowledges_nothing_to_its_first_file.py` in `tests/bugs/fixed`.

@@ -116,14 +116,12 @@ bool has_compared(const Observation& seen, NodeId node, NodeId peer) {
          std::ranges::count(seen.answers.at(node).compared_with, peer) != 0;
 }
 
-bool is_blank(const EtcdReport& node) { return !node.running && !node.has_data && node.revision == 0; }
-
 /// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
 /// data. The oldest etcd founds, since it couldn't join a newer one. Only a node's own failures end its turn,
 /// so two never have one at once.
 std::optional<NodeId> founder(const Observation& seen) {
   const auto first = seen.nodes | std::views::take(kUsualVoters);
-  if (count_answers(seen, is_blank) != seen.answers.size() ||
+  if (count_answers(seen, &EtcdReport::is_blank) != seen.answers.size() ||
       !std::ranges::all_of(seen.nodes, [&](NodeId id) { return seen.answers.contains(id); })) {
     return std::nullopt;
   }
@@ -161,7 +159,7 @@ std::optional<MembershipAction> refusal_of_version(const Observation& seen, Node
 
 /// Says which nodes can't help to make a quorum, and why.
 MembershipAction wait_for_quorum(const Observation& seen) {
-  const bool is_new = count_answers(seen, is_blank) == seen.answers.size();
+  const bool is_new = count_answers(seen, &EtcdReport::is_blank) == seen.answers.size();
   std::vector<std::string> causes;
   size_t unusable = 0;
   for (const NodeId id : seen.nodes) {
@@ -234,8 +232,15 @@ MembershipAction MembershipRules::decide(const Observation& seen) {
 }
 
 MembershipAction MembershipRules::without_quorum(const Observation& seen) {
-  if (const std::optional<NodeId> first = founder(seen))
-    return {self_ == *first ? Kind::kFound : Kind::kWait};
+  if (const std::optional<NodeId> first = founder(seen)) {
+    if (count_answers(seen, &EtcdReport::awaits_order) == 0)
+      return {self_ == *first ? Kind::kFound : Kind::kWait};
+    return {
+        .kind = Kind::kWait,
+        .reason =
+            "every node of its cluster file is empty; `seamgrid init` founds a new cluster, but one that has "
+            "run needs its other machines or a backup"};
+  }
 
   const size_t majority = majority_of(counted_nodes(seen));
   if (count_answers(seen, &EtcdReport::serving) != 0 ||
@@ -264,7 +269,7 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   }
   // An empty machine that the disk never knew suggests that the disk is old, so it can't speak for it.
   const size_t mute = std::ranges::count_if(
-      seen.strangers, [&](NodeId id) { return seen.answers.contains(id) && is_blank(seen.answers.at(id)); });
+      seen.strangers, [&](NodeId id) { return seen.answers.contains(id) && seen.answers.at(id).is_blank(); });
   if (compared < majority + mute) {
     return {.kind = Kind::kWait,
             .reason =

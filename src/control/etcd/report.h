@@ -75,10 +75,14 @@ struct EtcdReport {
   uint64_t most_voters = kUsualVoters;
   /// Its cluster file sets no `replicas`.
   bool copies_to_all = false;
+  /// No cluster may be founded with it, until it gets a `FoundCluster`.
+  bool awaits_order = false;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
             is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart,
-            most_voters, copies_to_all)
+            most_voters, copies_to_all, awaits_order)
+
+  bool is_blank() const { return !running && !has_data && revision == 0; }
 };
 
 }  // namespace seamgrid

@@ -18,6 +18,13 @@ using namespace std::chrono_literals;
 using Kind = MembershipAction::Kind;
 using Policy = MembershipPolicy;
 
+/// Empty nodes can't tell a first start from one after they were wiped and all later machines fell silent.
+/// Only files that `seamgrid init` never saw may still found by themselves: those of one machine, and those
+/// with which three nodes would have to be wiped together.
+bool needs_order_to_found(const ClusterFile& cluster) {
+  return cluster.id || (!cluster.credentials.empty() && cluster.nodes.size() < kLeastReplicas);
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId> strangers, Etcd& etcd,
@@ -30,6 +37,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       copy_(copy),
       host_(std::move(host)),
       instance_(random_id()),
+      awaits_order_(needs_order_to_found(cluster_)),
       rules_(self),
       nodes_(copy.head().members),
       nodes_revision_(copy.revision()),
@@ -51,6 +59,17 @@ EtcdSupervisor::View EtcdSupervisor::view() const {
     view.report.lost_quorum = view.report.serving = view.settled = false;
   }
   return view;
+}
+
+void EtcdSupervisor::allow_founding(uint64_t instance) {
+  if (cluster_.id.value_or(0) != 0) {
+    throw Error(
+        "node {}'s cluster file has the `id` of a cluster that has been founded; to start afresh, delete "
+        "that "
+        "line and restart the node",
+        self_.id);
+  }
+  if (instance == instance_) awaits_order_ = false;
 }
 
 Duration EtcdSupervisor::step() {
@@ -209,7 +228,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .instance = instance_,
           .missed_voters = rules_.missed_voters(),
           .most_voters = own.most_voters,
-          .copies_to_all = cluster_.replicas == 0};
+          .copies_to_all = cluster_.replicas == 0,
+          .awaits_order = awaits_order_};
 }
 
 MembershipAction EtcdSupervisor::decide() {

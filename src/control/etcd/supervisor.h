@@ -73,6 +73,8 @@ class EtcdSupervisor {
   void suspect(NodeId node) { suspect_.set(node); }
   /// A recovery to that `Lineage::base` has begun, so the present etcd must stop for good.
   void stand_down(uint64_t base) { ordered_base_ = base; }
+  /// See `FoundCluster`. Throws `Error` if the node's file is that of a cluster which has been founded.
+  void allow_founding(uint64_t instance);
   /// Founds a new etcd cluster that holds this catalog.
   void restore(Catalog catalog) { to_restore_.set(std::make_shared<const Catalog>(std::move(catalog))); }
 
@@ -148,6 +150,7 @@ class EtcdSupervisor {
   Guarded<std::optional<Member>> endpoint_;
   Guarded<std::optional<NodeId>> suspect_;
   std::atomic<uint64_t> ordered_base_ = 0;
+  std::atomic<bool> awaits_order_;
   Guarded<std::shared_ptr<const Catalog>> to_restore_;
 
   // Only `step` uses the rest. First, what the latest look found.

@@ -215,7 +215,7 @@ bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
 bool EtcdSupervisor::accept(const Member& node, const Catalog& own, const Catalog& head) {
   if (head.revision == 0)
     return nodes_revision_ == 0 && own.revision == 0;  // Else another's etcd has the port.
-  if (head.lineage.base < newest_base_) return false;
+  if (cluster_.excludes(head.identity) || head.lineage.base < newest_base_) return false;
   const Ancestry found = ancestry(own, head);
   if (found == Ancestry::kForeign) return false;
   if (found == Ancestry::kDiverged && (!disk_.known_old || node.id == self_.id)) {

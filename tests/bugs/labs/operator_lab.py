@@ -68,6 +68,8 @@ class Lab:
         if "credentials" in settings:
             self.run("credentials")
         self.start(*range(count))
+        if "credentials" in settings and count < 3:
+            self.run("init")
         assert self.serve(120), "the new cluster didn't start"
 
     def write_file(self, nodes, racks=None):
