@@ -114,7 +114,7 @@ void fetch(const Options& options, const Administration& cluster) {
 
 void extend(const Options& options, const Administration& cluster) {
   fmt::print("Extended job {}\n",
-             submit_job(cluster, options.workload, options.changes, options.failures, options.id));
+             submit_job(cluster, options.workload, options.changes, options.failures, {.job = options.id}));
 }
 
 void erase(const Options& options, const Administration& cluster) {

@@ -11,6 +11,7 @@ struct Arguments {
   Path workload;
   WorkloadChanges changes;
   FailureSaving failures;
+  Path after;
 };
 
 Command::Action configure(CLI::App& app) {
@@ -18,6 +19,10 @@ Command::Action configure(CLI::App& app) {
   add_workload_flags(app, arguments->workload, arguments->changes);
   add_failure_flags(app, arguments->failures);
   app.get_option("--save_failures")->description(kFailedShotsOfAJob);
+  app.add_option("--after", arguments->after,
+                 "Goes on from these results, whose shots count towards the stop rules")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory.description(""));
   add_cluster_flag(app, arguments->cluster_file);
   app.footer(
       "Example:\n"
@@ -26,7 +31,7 @@ Command::Action configure(CLI::App& app) {
       "docs/jobs.md.");
   return [arguments] {
     const std::string id = submit_job(Administration(arguments->cluster_file), arguments->workload,
-                                      arguments->changes, arguments->failures);
+                                      arguments->changes, arguments->failures, {.results = arguments->after});
     fmt::print("Submitted job {}\n", id);
     return 0;
   };

@@ -195,6 +195,8 @@ JobRecord JobClient::wait(const std::string& id, const OnProgress& on_progress) 
   return job;
 }
 
+PriorRuns JobClient::prior_runs_of(const JobRecord& job) { return read_plan(job.current(), reader()).prior; }
+
 std::set<std::string> JobClient::points_of(const std::string& id) {
   std::set<std::string> points;
   for (const JobRun& run : find(id).runs) {
@@ -206,9 +208,13 @@ std::set<std::string> JobClient::points_of(const std::string& id) {
 Json JobClient::fetch(const std::string& id, const Path& path) {
   const JobRecord job = find(id);
   OutDirectory out(path);
-  const Json known = out.runs();
   const uint32_t last = job.number_of(job.current());
-  if (!std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
+  const PriorRuns prior = prior_runs_of(job);
+  const auto is_of_job = [&](const Json& run) { return run.value("job", "") == id; };
+  const Json runs = out.runs();
+  std::vector<Json> known;  // Of the job's own runs.
+  for (size_t i = prior.count(); i < runs.size(); ++i) known.push_back(runs[i]);
+  if (!prior.agree_with(runs) || !std::ranges::all_of(known, is_of_job))
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
   // A run's number comes again after a restore, and so may its seed. Release 0.2.0 saved no tag.
   const auto is_same_run = [&](const Json& fetched, const JobRun& run) {
@@ -220,22 +226,23 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
     if (i < last && is_same_run(known[i], job.runs[i])) continue;
     throw Error(
         "{} holds a run {} that job {} no longer has, as after a restore; keep it, and choose another --out",
-        path.string(), i + 1, id);
+        path.string(), prior.count() + i + 1, id);
   }
   Json report;
   bool had_more = false;
   Tallies tallies = out.read_tallies();
+  prior.write_to(out, tallies);
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
     RunResults results = results_now(job, run);
     const JobPlan plan = read_plan(run, reader());
-    had_more = tallies.take_count({.seed = plan.seed, .number = number}, results.tallies);
+    had_more = tallies.take_count({.seed = plan.seed, .number = prior.count() + number}, results.tallies);
     if (number > known.size()) {
       Json record = Json::parse(plan.record);
       record.update({{"job", id},
                      {"tag", std::to_string(run.tag)},
                      {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
-      if (number == 1) out.write_tallies(tallies);  // It creates run.json.
+      if (prior.count() + number == 1) out.write_tallies(tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
     out.write_tallies(tallies);

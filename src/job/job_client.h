@@ -23,8 +23,10 @@ class JobClient {
   JobRecord wait(const std::string& id, const OnProgress& on_progress);
   /// The `strong_id` of each point that any of its runs names.
   std::set<std::string> points_of(const std::string& id);
+  /// For a job from `find`.
+  PriorRuns prior_runs_of(const JobRecord& job);
   /// Writes what a sweep writes, as of now, and returns the last run's report. `out` must be new, or hold an
-  /// earlier fetch of this job.
+  /// earlier fetch of this job, or the results that it went on from.
   nlohmann::ordered_json fetch(const std::string& id, const Path& out);
 
  private:

@@ -16,10 +16,11 @@ static_assert(
 
 constexpr std::string_view kJointRules = "+joint-rules";
 
-Tallies earlier_tallies(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
-  const JobRun* const earlier = job.last_result_before(run);
-  if (earlier == nullptr) return {};
-  return tallies_from(nlohmann::json::parse(read_result(job, *earlier, read).tallies));
+Tallies earlier_tallies(const JobRecord& job, const JobRun& run, const JobPlan& plan,
+                        const ReadJobFile& read) {
+  if (const JobRun* const earlier = job.last_result_before(run))
+    return tallies_from(nlohmann::json::parse(read_result(job, *earlier, read).tallies));
+  return {.points = plan.prior.counted().points};
 }
 
 std::string basis_of(const JobRecord& job, const JobRun& run) {
@@ -68,6 +69,13 @@ nlohmann::json object_in(const std::string& text) {
   return parsed;
 }
 
+bool is_sound_metadata(const nlohmann::json& metadata) {
+  const nlohmann::json rounds = metadata.value("rounds", nlohmann::json(false));
+  const nlohmann::json observables = metadata.value("observables", nlohmann::json(1U));
+  return (rounds.is_null() || rounds.is_number_unsigned()) && observables.is_number_unsigned() &&
+         observables <= kMaxObservables;
+}
+
 /// A run whose results can't be written could never end, even if it were cancelled.
 void check_labels(const JobPlan& plan) {
   const nlohmann::json record = object_in(plan.record);
@@ -77,11 +85,14 @@ void check_labels(const JobPlan& plan) {
     check_name("point's decoder", stored.decoder);
     if (!stored.replaces.empty()) check_name("point's former id", stored.replaces);
     if (!stored.experiment.empty()) object_in(stored.experiment);
-    const nlohmann::json metadata = object_in(stored.metadata);
-    const nlohmann::json rounds = metadata.value("rounds", nlohmann::json(false));
-    const nlohmann::json observables = metadata.value("observables", nlohmann::json(1U));
-    is_sound &= (rounds.is_null() || rounds.is_number_unsigned()) && observables.is_number_unsigned() &&
-                observables <= kMaxObservables;
+    is_sound &= is_sound_metadata(object_in(stored.metadata));
+  }
+  for (const std::string& prior : plan.prior.records) object_in(prior);
+  if (plan.prior.count() != 0) {
+    for (const auto& [strong_id, point] : tallies_from(object_in(plan.prior.tallies)).points) {
+      if (!point.experiment.empty()) object_in(point.experiment);
+      is_sound &= is_sound_metadata(point.metadata);
+    }
   }
   if (!is_sound) throw Error("the job's plan is malformed");
 }
@@ -136,6 +147,7 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
+  if (prior.count() != 0) return ClusterVersion::k5;
   const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
   if (std::ranges::any_of(entries, is_split)) return ClusterVersion::k5;
   if (failures.per_point != 0) return ClusterVersion::k4;
@@ -216,9 +228,10 @@ JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
 JobResult read_result(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
   auto result = read_record<JobResult>(text_of(read(run.tag, run.result).view()));
   if (result.basis.empty() || result.basis == basis_of(job, run)) return result;
-  Tallies tallies = earlier_tallies(job, run, read);
+  const JobPlan plan = read_plan(run, read);
+  Tallies tallies = earlier_tallies(job, run, plan, read);
   std::vector<SweepPoint> points;
-  for (const JobPlan::Entry& stored : read_plan(run, read).entries) points.push_back(prepared(stored).point);
+  for (const JobPlan::Entry& stored : plan.entries) points.push_back(prepared(stored).point);
   tallies.add_points(points);
   for (auto& [strong_id, point] : tallies.points) point.tally += result.own[strong_id];
   tallies.keep_further(tallies_from(nlohmann::json::parse(result.tallies)));
@@ -243,10 +256,10 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
     : job_id(job.id),
       owner(job.owner),
       tag(run.tag),
-      number(job.number_of(run)),
       plan(read_plan(run, read)),
+      number(plan.prior.count() + job.number_of(run)),
       basis(basis_of(job, run)),
-      earlier(earlier_tallies(job, run, read)) {
+      earlier(earlier_tallies(job, run, plan, read)) {
   check_plan(plan, job, run);
   const RunIdentity identity{plan.seed, number, job.id};
   std::vector<SweepPoint> new_points;

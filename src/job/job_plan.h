@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/job_messages.h"
+#include "job/prior_runs.h"
 #include "sweep/plan.h"
 #include "sweep/ranges/range_run.h"
 #include "sweep/splitting/split_prefix.h"
@@ -65,7 +66,8 @@ struct JobPlan {
   std::vector<StreamSizes> sizes;
   FailureSaving failures;     ///< Of its unlogged points.
   uint32_t split_method = 1;  ///< That its points' ids stand for. See `kSplitMethod`.
-  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures, split_method)
+  PriorRuns prior;            ///< The same in each run of a job.
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures, split_method, prior)
 
   /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
   /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark
@@ -144,8 +146,8 @@ struct PlannedRun {
   std::string job_id;
   std::string owner;
   RunTag tag;
-  uint32_t number;
   JobPlan plan;
+  uint32_t number;            ///< In the results, where the plan's prior runs come first.
   std::string basis;          ///< See `JobResult`.
   Tallies earlier;            ///< With this run's points too.
   std::vector<Point> points;  ///< In the order in which the plan's entries first name them.

@@ -103,7 +103,8 @@ std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, cons
 }  // namespace
 
 std::string submit_job(const Administration& cluster, const Path& file, const WorkloadChanges& changes,
-                       const FailureSaving& failures, const std::string& extended) {
+                       const FailureSaving& failures, const RunBasis& basis) {
+  const std::string& extended = basis.job;
   const Workload workload = read_workload(file, changes);
   check_name("workload's name", workload.name);
   ClusterStatus before = cluster.status();
@@ -112,18 +113,29 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   for (const StreamEntry& entry : workload.entries)
     check_cluster_knows_rule(before.catalog.version, static_cast<uint8_t>(entry.rule));
   const Caller caller = caller_at(before);
-  const std::string owner = extended.empty() ? caller.user : JobClient(cluster).find(extended).owner;
+  std::string owner = caller.user;
+  PriorRuns prior = basis.results.empty() ? PriorRuns() : PriorRuns::read(basis.results);
+  std::set<std::string> known_points;
+  if (!extended.empty()) {
+    JobClient client(cluster);
+    const JobRecord job = client.find(extended);
+    owner = job.owner;
+    prior = client.prior_runs_of(job);
+    known_points = client.points_of(extended);
+  }
+  for (const auto& [strong_id, point] : prior.counted().points) known_points.insert(strong_id);
 
   StatusLine status;
   ModelCache cache;
   std::vector<PreparedEntry> entries = build_models(workload, cache, status);
-  if (!extended.empty()) continue_known_points(JobClient(cluster).points_of(extended), entries);
+  continue_known_points(known_points, entries);
   const EntriesByPath paths = choose_paths(entries, /*has_cluster=*/false);
   JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
   JobPlan plan{.seed = workload.seed.value_or(fresh_seed()),
                .seconds = workload.seconds,
                .workload = workload.text,
-               .split_method = kSplitMethod};
+               .split_method = kSplitMethod,
+               .prior = std::move(prior)};
   plan.record =
       run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -138,9 +150,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   run.room = plan.room(owner, plan.sizes);
   if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
     throw Error(
-        "some nodes are too old to save failed shots, split, postselect or compare rules; upgrade them all, "
-        "or use `seamgrid "
-        "sweep`");
+        "some nodes are too old to save failed shots, split, postselect, compare rules or go on from "
+        "results; "
+        "upgrade them all, or use `seamgrid sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster(), caller, run);
