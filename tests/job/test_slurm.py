@@ -1,5 +1,6 @@
 """Runs the recipe for Slurm as it is written, under stand-ins whose machines are loopback addresses."""
 
+import json
 import os
 import signal
 import subprocess
@@ -12,28 +13,9 @@ from pathlib import Path
 import pytest
 import sinter
 
-from harness import PROGRAM, children, free_address, seamgrid, wait_until
+from harness import PROGRAM, children, free_address, is_running, seamgrid, wait_until
+from job.slurm_stand_ins import STAND_INS, machines_at
 from sweeping import SMALL, Sweep
-
-STAND_INS = {
-    "scontrol": """if [ $1 = requeue ]; then touch requeued; else tr , "\\n" <<<"$3"; fi""",
-    "srun": """
-        log=$(printf '%s\\n' "$@" | sed -n 's/^--output=//p')
-        count=$(printf '%s\\n' "$@" | sed -n 's/^--ntasks=//p')
-        while [[ $1 = --* ]]; do shift; done
-        for ((id = 0; id < count; id++)); do
-          [ "${DEAD:-}" != $id ] || continue
-          SLURM_PROCID=$id "$@" >"${log/\\%t/$id}" 2>&1 &
-          echo $! >task$id
-        done
-        wait""",
-    # A task that has ended leaves its process id to others, which aren't in the allocation's group.
-    "scancel": """
-        touch cancelled
-        for pid in $(cat task?); do
-          if [ "$(cut -d' ' -f5 /proc/$pid/stat)" = $GROUP ]; then kill $pid; fi
-        done 2>/dev/null""",
-}
 
 
 def family(pid: int) -> set[int]:
@@ -70,7 +52,7 @@ class Allocation:
         environment["PATH"] = os.pathsep.join(path)
         environment["GROUP"] = str(self._leader.pid)
         environment["SLURM_JOB_ID"] = str(self.id)
-        environment["SLURM_JOB_NODELIST"] = ",".join(free_address().split(":")[0] for _ in range(machines))
+        environment |= machines_at([free_address().split(":")[0] for _ in range(machines)])
         environment["TMPDIR"] = str(self.directory / "scratch")
         two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
         words = ["taskset", "-c", two_cores, "examples/slurm.sh", "workload.toml", out]
@@ -82,6 +64,10 @@ class Allocation:
     def shots(self) -> list[int]:
         rows = sinter.read_stats_from_csv_files(self.directory / "results/stats.csv")
         return sorted(row.shots for row in rows)
+
+    def cut_power(self, script: subprocess.Popen[bytes]) -> None:
+        end(family(script.pid))
+        script.wait()
 
     def stop(self) -> None:
         os.killpg(self._leader.pid, signal.SIGKILL)
@@ -104,17 +90,62 @@ def test_a_cluster_in_a_slurm_allocation(allocation: Allocation, tmp_path: Path)
     gone = seamgrid("status", "--cluster", allocation.shared / "cluster.toml", "--wait_s", 0.5, check=False)
     assert gone.returncode == 1
 
-    # Slurm starts it again, as after a machine's failure. The earlier job's results make way.
+
+def shots_by_run(results: Path) -> list[int]:
+    """Of the only point."""
+    (own,) = json.loads((results / "tallies.json").read_text())["own"].values()
+    return [own[label]["counted"]["shots"] for label in sorted(own)]
+
+
+@pytest.mark.parametrize("fetched_to", ["results", "spare"])
+def test_a_requeued_allocation_keeps_what_was_counted(
+    allocation: Allocation, tmp_path: Path, fetched_to: str
+) -> None:
+    Sweep(tmp_path, {**SMALL, "rate": 100, "max_shots": 20000}, seed=1)
+    fetched = tmp_path / "results" if fetched_to == "results" else allocation.shared / "spare"
+    allocation.stand_in("timeout", "exit 1")
+    allocation.stand_in("sleep", 'exec /bin/sleep "${1/#10/0.1}"')
+    allocation.stand_in(
+        "seamgrid",
+        f"""[ "$2 $5 $restarts" != "fetch results 0" ] || [ {fetched_to} = results ] || exit 1
+            exec {PROGRAM} "$@" """,
+    )
+    script = allocation.start()
+    stats = fetched / "stats.csv"
+    wait_until(lambda: stats.exists() and sinter.read_stats_from_csv_files(stats), 600)
+    allocation.cut_power(script)
+    (kept,) = shots_by_run(fetched)
+
+    Sweep(tmp_path, {**SMALL, "rate": 10**5, "max_shots": 20000}, seed=1)  # Only so that it ends soon.
     assert allocation.start(SLURM_RESTART_COUNT="1").wait(900) == 0
+    assert shots_by_run(tmp_path / "results") == [kept, 20000 - kept]
+    assert allocation.shots() == [20000]
+    assert (allocation.shared.with_suffix(".1") / "node0.log").exists()
+
+
+def test_one_machines_reboot_kills_no_other_node(allocation: Allocation, tmp_path: Path) -> None:
+    allocation.stand_in(
+        "seamgrid",
+        f"""if [ $1 = job ]; then touch submitted; until [ -e checked ]; do sleep 0.1; done; fi
+            exec {PROGRAM} "$@" """,
+    )
+    script = allocation.start()
+    wait_until((tmp_path / "submitted").exists, 600)
+    others = [int((tmp_path / f"task{number}").read_text()) for number in (0, 1)]
+    end(allocation.machine(2))
+    wait_until((tmp_path / "aborted").exists)
+    assert all(map(is_running, others))
+    (tmp_path / "checked").touch()
+    assert script.wait(900) == 0
     assert allocation.shots() == [100, 3000]
-    assert (allocation.shared.with_suffix(".1") / "results/stats.csv").exists()
+    assert not (tmp_path / "requeued").exists()
 
 
 def test_slurm_keeps_its_nodes_when_their_cluster_file_is_edited(
     allocation: Allocation, tmp_path: Path
 ) -> None:
     Sweep(tmp_path, {**SMALL, "max_shots": 3000})
-    allocation.stand_in("sleep", '[ $1 != 1 ] || echo >>turns$SLURM_PROCID; exec /bin/sleep "$1"')
+    allocation.stand_in("sleep", '[ $1 != 1 ] || echo >>turns$MACHINE; exec /bin/sleep "$1"')
     # The script goes on once each machine has looked again.
     allocation.stand_in(
         "seamgrid",
@@ -146,7 +177,7 @@ def test_slurm_gives_every_machine_every_stream(allocation: Allocation) -> None:
 def test_slurm_signals_no_node_that_has_ended(allocation: Allocation, tmp_path: Path) -> None:
     allocation.stand_in(
         "seamgrid",
-        """if [ $1 = node ]; then echo $$ >node$SLURM_PROCID; exit 1; fi
+        """if [ $1 = node ]; then echo $$ >node$MACHINE; exit 1; fi
            [ $1 = credentials ] || for id in 0 1 2; do
              until [ -s task$id ] && [ -s node$id ] && [ ! -e /proc/$(<node$id) ]; do sleep 0.1; done
            done
@@ -178,7 +209,7 @@ def test_slurm_outlives_the_first_machine(allocation: Allocation, has_submitted:
     verb = "job" if has_submitted else "submit"
     allocation.stand_in(
         "seamgrid",
-        f"""if [ $1 = {verb} ] && [ -z "${{SLURM_PROCID:-}}" ]; then touch reached; sleep 900; fi
+        f"""if [ $1 = {verb} ] && [ -z "${{MACHINE:-}}" ]; then touch reached; sleep 900; fi
             exec {PROGRAM} "$@" """,
     )
     script = allocation.start()
@@ -228,9 +259,11 @@ def test_slurm_deletes_no_journal_whose_results_werent_fetched(
     assert len(os.listdir(tmp_path / "scratch")) == 3
 
 
-def test_slurm_starts_afresh_among_the_users_files(allocation: Allocation, tmp_path: Path) -> None:
+def test_slurm_starts_again_among_the_users_files(allocation: Allocation, tmp_path: Path) -> None:
     Sweep(tmp_path, {**SMALL, "max_shots": 3000})
+    workload = (tmp_path / "workload.toml").read_text()
     for restarts in "01":
         assert allocation.start(out=".", SLURM_RESTART_COUNT=restarts).wait(900) == 0
-    for results in (tmp_path, allocation.shared.with_suffix(".1") / "results"):
-        assert sinter.read_stats_from_csv_files(results / "stats.csv")[0].shots == 3000
+        assert sinter.read_stats_from_csv_files(tmp_path / "stats.csv")[0].shots == 3000
+    assert len(json.loads((tmp_path / "run.json").read_text())["runs"]) == 2
+    assert (tmp_path / "workload.toml").read_text() == workload

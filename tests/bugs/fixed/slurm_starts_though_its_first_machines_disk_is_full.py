@@ -14,7 +14,7 @@ slurm = Allocation()
 small_disk(TMP / "small", "size=20m")
 for name, text in {
     "seamgrid": f'[ $1 != status ] || set -- "${{@/#120/15}}"\nexec {NEW}/seamgrid "$@"',  # Only shortens the waits.
-    "mktemp": f'[ "$SLURM_PROCID" != {2 if CONTROL else 0} ] || export TMPDIR={TMP}/small\nexec {shutil.which("mktemp")} "$@"',
+    "mktemp": f'[ "$MACHINE" != {2 if CONTROL else 0} ] || export TMPDIR={TMP}/small\nexec {shutil.which("mktemp")} "$@"',
 }.items():
     (TMP / "bin" / name).write_text(f"#!/usr/bin/env bash\n{text}\n")
     (TMP / "bin" / name).chmod(0o755)

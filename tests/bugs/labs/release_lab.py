@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from common import TMP
+from job.slurm_stand_ins import STAND_INS, machines_at
 
 TMP.chmod(0o755)  # A node that root starts becomes another user.
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -180,18 +181,10 @@ POINT = "[[streams]]\ndistance = 3\nrounds_per_shot = 6\np_bulk = 0.004\n"
 class Allocation:
     """examples/slurm.sh, unchanged, under stand-ins for Slurm whose machines are loopback addresses."""
 
-    STAND_INS = {
-        "scontrol": """if [ $1 = requeue ]; then touch requeued; else tr , "\\n" <<<"$3"; fi""",
-        "srun": """log=$(printf '%s\\n' "$@" | sed -n 's/^--output=//p'); count=$(printf '%s\\n' "$@" | sed -n 's/^--ntasks=//p')
-            while [[ $1 = --* ]]; do shift; done
-            for ((id = 0; id < count; id++)); do SLURM_PROCID=$id "$@" >"${log/\\%t/$id}" 2>&1 & echo $! >task$id; done; wait""",
-        "scancel": """for pid in $(cat task?); do if [ "$(cut -d' ' -f5 /proc/$pid/stat)" = $GROUP ]; then kill $pid; fi; done 2>/dev/null""",
-    }
-
     def __init__(self):
         for folder in ("bin", "scratch"):
             (TMP / folder).mkdir()
-        for name, text in self.STAND_INS.items():
+        for name, text in STAND_INS.items():
             (TMP / "bin" / name).write_text(f"#!/usr/bin/env bash\n{text}\n")
             (TMP / "bin" / name).chmod(0o755)
         run(NEW, "examples")
@@ -210,7 +203,7 @@ class Allocation:
                 "PATH": f"{TMP}/bin:{NEW}:{os.environ['PATH']}",
                 "GROUP": str(self.leader.pid),
                 "SLURM_JOB_ID": str(self.id),
-                "SLURM_JOB_NODELIST": ",".join(f"{self.net}.{n + 1}" for n in range(3)),
+                **machines_at([f"{self.net}.{n + 1}" for n in range(3)]),
                 "TMPDIR": str(TMP / "scratch"),
             }
         )
