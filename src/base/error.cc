@@ -1,9 +1,10 @@
 #include "base/error.h"
 
 #include <cerrno>
-#include <cstdio>
 #include <cstdlib>
 #include <system_error>
+
+#include "base/log_queue.h"
 
 namespace seamgrid {
 
@@ -12,7 +13,8 @@ void throw_errno(std::string_view action) {
 }
 
 void invariant_broken(const char* condition, const char* file, int line) {
-  std::fprintf(stderr, "seamgrid: bug: %s is false at %s:%d\n", condition, file, line);
+  queue_for_log(fmt::format("seamgrid: bug: {} is false at {}:{}\n", condition, file, line));
+  flush_log(kLogPatience);
   std::abort();
 }
 

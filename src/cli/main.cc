@@ -1,13 +1,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <map>
 
 #include "base/error.h"
+#include "base/log_queue.h"
 #include "base/printable.h"
 #include "cli/command.h"
 
@@ -43,9 +42,16 @@ void read_numbers_as_decimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
 }
 
+/// A service must end though nobody reads its log. Any other command's last lines are its answer, and wait
+/// for their reader, who may have a pager.
+Duration patience_with_log(std::string_view command) {
+  return command == "node" || command == "generator" || command == "unit" ? kLogPatience : Duration::max();
+}
+
 int run(int argc, char** argv) {
   hold_standard_descriptors();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("seamgrid"));
+  log_through_queue();
+  flush_log_on_crash();
   CLI::App app("Seamgrid: a distributed union-find decoder for modular surface codes.", "seamgrid");
   app.set_version_flag("--version", SEAMGRID_VERSION);
   app.require_subcommand(1);
@@ -75,10 +81,12 @@ int run(int argc, char** argv) {
 }  // namespace seamgrid
 
 int main(int argc, char** argv) {
+  int status = 1;
   try {
-    return seamgrid::run(argc, argv);
+    status = seamgrid::run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "seamgrid: %s\n", seamgrid::printable(error.what()).c_str());
-    return 1;
+    seamgrid::queue_for_log(fmt::format("seamgrid: {}\n", seamgrid::printable(error.what())));
   }
+  seamgrid::flush_log(seamgrid::patience_with_log(argc > 1 ? argv[1] : ""));
+  return status;
 }

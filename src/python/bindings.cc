@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "base/log_queue.h"
 #include "client/client.h"
 #include "decode/rule.h"
 #include "rounds/samples/bits.h"
@@ -52,6 +53,8 @@ NB_MODULE(_core, module) {
   using namespace seamgrid;
   // Objects that a daemon thread or a traceback holds at exit are no leaks of ours.
   nb::set_leak_warnings(false);
+  log_through_queue();
+  std::ignore = std::atexit([] { flush_log(kLogPatience); });
   const nb::exception<Error> error(module, "Error", PyExc_ValueError);
   const nb::exception<ShotSealed> shot_sealed(module, "ShotSealed", error);
   nb::register_exception_translator([](const std::exception_ptr& thrown, void*) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/log_queue.h"
 #include "base/thread_rank.h"
 #include "pool/unit/worker.h"
 
@@ -42,6 +43,7 @@ void sign_crashes() {
   } catch (const std::exception& error) {
     spdlog::error("a unit stops: {}", error.what());
   }
+  flush_log(kLogPatience);
   _exit(1);
 }
 

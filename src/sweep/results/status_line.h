@@ -4,15 +4,16 @@
 
 #include <atomic>
 #include <string>
+#include <vector>
 
-#include "sweep/run/workers.h"
+#include "base/clock.h"
 
 namespace seamgrid {
 
 /// A line on standard error that says how things stand. A terminal shows one line that changes, and a log
 /// gets one now and then.
 ///
-/// A thread of its own writes, so a terminal that takes no output, as after Ctrl-S, holds up nobody. While
+/// It uses `queue_for_log`, so a terminal that takes no output, as after Ctrl-S, holds up nobody. While
 /// this lasts, spdlog's messages go the same way. Make and destroy it while no other thread logs.
 class StatusLine {
  public:
@@ -28,12 +29,8 @@ class StatusLine {
   void flush();
 
  private:
-  void write(std::string text);
-
   const bool on_terminal_;
   std::atomic<Time> last_shown_{Clock::now()};
-  std::atomic<size_t> waiting_{0};
-  Workers writer_{"terminal", 1};
   std::vector<spdlog::sink_ptr> earlier_sinks_;
 };
 
