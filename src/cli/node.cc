@@ -13,6 +13,7 @@
 #include "control/privileges.h"
 #include "job/host/local_host.h"
 #include "log/storage/copy_marks.h"
+#include "net/lookup.h"
 #include "node/local_machine.h"
 
 namespace seamgrid {
@@ -47,7 +48,10 @@ bool run_node(NodeOptions options, const LocalMachineOptions& local) {
   options.log.started_at = std::chrono::system_clock::now();
   AsioLoop loop;
   asio::signal_set stop(loop.io(), SIGTERM, SIGINT);
-  stop.async_wait([&](std::error_code, int) { loop.stop(); });
+  stop.async_wait([&](std::error_code cancelled, int) {
+    if (!cancelled) stop_waiting_for_names();
+    loop.stop();
+  });
   LocalMachine machine(loop, options, local);
   const Node node(machine, options);
   spdlog::info("node {} serves at {} with {} units", options.id,

@@ -4,7 +4,19 @@
 
 #include <csignal>
 
+#include "net/dial.h"
+
 namespace seamgrid {
+namespace {
+
+/// httplib would look the name up for each connection, and give each of its addresses the whole timeout.
+void set_address(httplib::ClientImpl& client, const Address& server, Duration timeout) {
+  client.set_connection_timeout(timeout);
+  if (client.is_socket_open() == 0)
+    client.set_hostname_addr_map({{server.host, choose_address(server, timeout)}});
+}
+
+}  // namespace
 
 HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(server) {
   static std::once_flag once;
@@ -24,7 +36,7 @@ HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(
 HttpClient::~HttpClient() = default;
 
 HttpReply HttpClient::exchange(Duration timeout, const auto& request) {
-  client_->set_connection_timeout(timeout);
+  set_address(*client_, server_, timeout);
   client_->set_write_timeout(timeout);
   client_->set_read_timeout(timeout);
   httplib::Result result = request();
@@ -52,7 +64,11 @@ HttpReply HttpClient::get(const std::string& path, Duration timeout) {
 
 void HttpClient::post_for_lines(const std::string& path, const std::string& body,
                                 const std::function<bool(std::string_view)>& on_line) {
-  client_->set_connection_timeout(std::chrono::seconds(1));
+  try {
+    set_address(*client_, server_, std::chrono::seconds(1));
+  } catch (const Unavailable&) {
+    return;
+  }
   client_->set_read_timeout(std::chrono::hours(1));
   httplib::Request request;
   request.method = "POST";

@@ -9,11 +9,12 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "net/delivery.h"
+#include "net/dial.h"
 #include "net/due_writes.h"
 #include "net/frame_queue.h"
 #include "net/frames_ahead.h"
 #include "net/handshakes.h"
-#include "net/lookup.h"
 #include "net/movable_connection.h"
 #include "net/peer_name.h"
 #include "net/tls_session.h"
@@ -40,12 +41,14 @@ constexpr int kFirstWindowBytes = 1 << 20;
 
 void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
-/// BBR keeps only four packets in flight for 200 ms of every 10 s, which makes all of a link's streams late.
-/// Reno is the one kind that every user may choose. Call it before connecting or accepting, since BBR's
-/// pacing would outlast it. See journal/measurements/stalls.md.
-void avoid_bbr(int socket) {
-  constexpr std::string_view kReno = "reno";
-  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+/// A peer that is busy or paused loses nothing, since its system acknowledges. A link that is congested lets
+/// some acknowledgement through. So only an outage leaves two retries in a row unanswered, with no other
+/// sign. TCP's second retry comes after about 0.65 s, and its third after 1.5 s.
+bool is_stuck(const tcp_info& info) {
+  constexpr uint32_t kLeastSilenceMs = 500;
+  constexpr uint32_t kSlackMs = 50;
+  const bool is_retry_overdue = info.tcpi_last_data_sent > 2 * info.tcpi_rtt / 1000 + kSlackMs;
+  return info.tcpi_retransmits >= 2 && is_retry_overdue && info.tcpi_last_ack_recv >= kLeastSilenceMs;
 }
 
 /// Only a caller can try again, so only it gives up early. It may go on hearing the peer while its own bytes
@@ -92,6 +95,7 @@ class DueWrites final : public asio::io_context::service {
 /// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
 class TcpConnection final : public Connection,
                             public FramesAhead,
+                            public KnowsDelivery,
                             public MovableConnection,
                             public std::enable_shared_from_this<TcpConnection> {
  public:
@@ -145,6 +149,18 @@ class TcpConnection final : public Connection,
   void skip_frames_over(size_t bytes) override { reader_.skip_frames_over(bytes); }
   bool has_next_frame() const override { return reader_.has_next(); }
   uint64_t received_bytes() const override { return received_; }
+
+  Delivery delivery() override {
+    if (lookup_ && !dial_) return Delivery::kAwaitsName;
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+      return Delivery::kUnderWay;
+    if (is_stuck(info)) return Delivery::kStuck;
+    if (info.tcpi_retransmits != 0) received_at_timeout_ = received_;
+    if (info.tcpi_unacked != 0 || writer_busy_) return Delivery::kUnderWay;
+    return received_at_timeout_ == received_ ? Delivery::kDoneLate : Delivery::kDone;
+  }
 
   void when_written(std::function<void()> action) override {
     if (closed_) return;
@@ -212,19 +228,13 @@ class TcpConnection final : public Connection,
     return {shared_from_this(), std::move(step)};
   }
 
-  /// To the first that answers.
-  void connect(Lookup::Endpoints untried) {
-    const tcp::endpoint first = untried.at(0);
-    untried.erase(untried.begin());
-    std::error_code ignored;  // Connecting opens it too, and then says why that fails.
-    socket_.close(ignored);
-    socket_.open(first.protocol(), ignored);
-    avoid_bbr(socket_.native_handle());
-    socket_.async_connect(first, [self = shared_from_this(), untried](std::error_code error) {
-      if (self->closed_) return;
-      if (!error) return self->begin();
-      untried.empty() ? self->fail(error.message()) : self->connect(untried);
-    });
+  void connect(const Lookup::Endpoints& found) {
+    dial_.emplace(due_.get_io_context(), remote_->host, found,
+                  [self = shared_from_this()](std::error_code error, tcp::socket socket) {
+                    if (error) return self->fail(error.message());
+                    self->socket_ = std::move(socket);
+                    self->begin();
+                  });
   }
 
   void begin() {
@@ -380,9 +390,12 @@ class TcpConnection final : public Connection,
   void close() {
     closed_ = true;
     std::error_code ignored;
+    // Or the system would deliver its bytes long after those of the connection that replaces it.
+    if (remote_ && delivery() == Delivery::kStuck) socket_.set_option(tcp::socket::linger(true, 0), ignored);
     socket_.shutdown(tcp::socket::shutdown_send, ignored);  // A forked child may hold the socket too.
     socket_.close(ignored);
     lookup_.reset();
+    dial_.reset();
     deadline_.cancel();
   }
 
@@ -390,6 +403,7 @@ class TcpConnection final : public Connection,
   DueWrites& due_ =
       asio::use_service<DueWrites>(static_cast<asio::io_context&>(socket_.get_executor().context()));
   std::optional<Lookup> lookup_;
+  std::optional<Dial> dial_;
   asio::steady_timer deadline_;
   std::unique_ptr<TlsSession> tls_;
   Bytes encrypted_;  // Where TLS receives.
@@ -405,6 +419,7 @@ class TcpConnection final : public Connection,
   std::vector<asio::const_buffer> buffers_;
   uint64_t written_ = 0;
   uint64_t received_ = 0;
+  std::optional<uint64_t> received_at_timeout_;                     // When `delivery` last saw TCP retry.
   std::deque<std::pair<uint64_t, std::function<void()>>> waiting_;  // Each for a value of `written_`.
   bool writer_busy_ = true;  // A write is under way, posted, or due once the connection is made.
   bool closed_ = false;

@@ -1,6 +1,7 @@
 #include "protocol/node_link.h"
 
 #include "base/backoff.h"
+#include "net/delivery.h"
 #include "net/tls_session.h"
 #include "protocol/frames.h"
 
@@ -11,6 +12,13 @@ using namespace std::chrono_literals;
 
 constexpr Backoff kRedial{10ms, 200ms};
 constexpr Duration kSilentAfter = 1s;
+/// How long a ping may go unanswered before another follows it.
+constexpr Duration kPingAgainAfter = 200ms;
+/// If a ping needed retries, its answer probably does too. TCP's second comes within this time.
+constexpr Duration kAnswerStuckAfter = 700ms;
+/// A new connection costs a handshake, and all that was under way. So a younger one that sticks is left to
+/// TCP, and heavy loss can't keep a link redialling.
+constexpr Duration kLeastAgeToReplace = 2s;
 
 }  // namespace
 
@@ -33,16 +41,32 @@ void NodeLink::when_written(std::function<void()> action) {
 void NodeLink::tick(Time now, Duration ping_after) {
   if (!connection_) {
     if (now - dialled_ >= redial_wait_) dial(now);
+    return;
+  }
+  const auto ping = [&] {
+    note_ping(now);
+    send(wire::encode<wire::ToNode>(wire::Ping{}));
+  };
+  const Delivery delivery =
+      now - last_heard_ >= kPingAgainAfter ? delivery_of(*connection_) : Delivery::kUnderWay;
+  const bool is_answer_stuck =
+      delivery == Delivery::kDoneLate && !pings_.empty() && now - pings_.front() >= kAnswerStuckAfter;
+  if ((delivery == Delivery::kStuck || is_answer_stuck) && now - dialled_ >= kLeastAgeToReplace) {
+    hang_up("no answer");
   } else if (pinged_ > last_heard_) {
     // The answer may be behind a long frame.
     if (std::exchange(received_bytes_, connection_->received_bytes()) != connection_->received_bytes())
       pinged_ = now;
-    if (now - pinged_ >= kHangUpAfter) hang_up("no answer");
+    // The node is busy, or its answer was lost. Only in the second case can another ping stick.
+    if (delivery == Delivery::kDone && !pings_.empty() &&
+        now - std::max(pinged_, pings_.back()) >= kPingAgainAfter)
+      ping();
+    if (now - pinged_ >= kHangUpAfter)
+      hang_up(delivery == Delivery::kAwaitsName ? "the name server hasn't answered" : "no answer");
   } else if (now - last_heard_ >= ping_after) {
     pinged_ = now;
     received_bytes_ = connection_->received_bytes();
-    note_ping(now);
-    send(wire::encode<wire::ToNode>(wire::Ping{}));
+    ping();
   }
 }
 
