@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "base/random.h"
 #include "cli/cluster_verbs.h"
 #include "control/certificates.h"
+#include "control/revocation.h"
 #include "control/status_json.h"
 #include "control/text_table.h"
 
@@ -51,7 +54,8 @@ void add(const Options& options, const Administration& cluster) {
     if (job.owner == user.name && catalog.is_revoked(user.name) && !job.current().has_ended())
       cluster.change(JobChange{id, CancelJob{static_cast<uint32_t>(job.runs.size())}});
   }
-  cluster.change(AddUser{user.name, user.key_id});
+  const Catalog added = cluster.change(AddUser{user.name, user.key_id});
+  if (options.renew) warn_of_nodes_yet_to_hear(cluster.client(), added);
   fmt::print("Give {} to {}, who then passes --cluster {}\n", options.out, user.name, file.string());
 }
 
@@ -82,13 +86,14 @@ void limit(const Options& options, const Administration& cluster) {
 
 void revoke(const Options& options, const Administration& cluster) {
   const Catalog catalog = cluster.change(RevokeUser{options.name});
-  fmt::print("Revoked {}. Their jobs are cancelled, and their streams and results are kept.\n", options.name);
-  for (const auto& [id, node] :
-       cluster.client().ask_all<EtcdReport>(catalog.members, EtcdReportRequest{}, std::chrono::seconds(2))) {
-    if (!node.reply || node.reply->revision < catalog.revision)
-      fmt::print("Node {} hasn't heard. If it runs, they can reach their own streams there until it has.\n",
-                 id);
+  if (const std::vector<NodeId> unheard = nodes_yet_to_hear(cluster.client(), catalog); !unheard.empty()) {
+    throw Error(
+        "{0} is revoked in the catalog, but node {1} hasn't heard. If it runs, {0} can reach their own "
+        "streams "
+        "there until it has. Run this again once it answers, or once it is stopped and removed",
+        options.name, fmt::join(unheard, ", "));
   }
+  fmt::print("Revoked {}. Their jobs are cancelled, and their streams and results are kept.\n", options.name);
 }
 
 void list(const Options& options, const Administration& cluster) {
@@ -112,7 +117,7 @@ Command::Action configure(CLI::App& app) {
   };
   CLI::App* const adding = verb("add", "Issue a user's certificate", add);
   CLI::App* const limiting = verb("limit", "Set a user's limits; 0 restores the default", limit);
-  CLI::App* const revoking = verb("revoke", "Shut a user out, on every node that can be reached", revoke);
+  CLI::App* const revoking = verb("revoke", "Shut a user out; it fails until every node has heard", revoke);
   for (CLI::App* const named : {adding, limiting, revoking}) {
     named->add_option("name", options->name, "The user's name")->required();
   }

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "control/certificate_facts.h"
 #include "control/certificates.h"
+#include "control/revocation.h"
 
 namespace seamgrid {
 
@@ -111,9 +112,11 @@ Path Administration::renew_administrator(const Path& cluster_file) {
       std::ranges::find_if(cluster.nodes, [&](const Member& node) { return can_speak_as(cluster, node.id); });
   // If none will do, the error says what is wrong with the first.
   const NodeId speaker = (first != cluster.nodes.end() ? *first : cluster.nodes.front()).id;
-  or_better_admitted_node({cluster_file, speaker}).change(AddUser{user.name, user.key_id});
+  const Administration node = or_better_admitted_node({cluster_file, speaker});
+  const Catalog renewed = node.change(AddUser{user.name, user.key_id});
   Path file = CredentialFiles{cluster.credentials}.client();
   replace_file(file, bytes_of(certificate), 0600);
+  warn_of_nodes_yet_to_hear(node.client_, renewed);
   return file;
 }
 

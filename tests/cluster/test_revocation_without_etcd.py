@@ -86,7 +86,7 @@ def test_a_node_hears_of_a_revocation_from_a_peer_and_its_streams_go_on(
         pass_a_shot()  # So both the others know the stream, and the users.
         with welcomed(ada, deaf) as open_connection:
             with paused(deaf["pid"]):
-                cluster.run("user", "revoke", "ada")
+                assert "hasn't heard" in cluster.run("user", "revoke", "ada", check=False).stderr
                 wait_until(lambda: not is_welcomed(ada, witness))
                 for node in nodes.values():
                     kill(node["pid"])

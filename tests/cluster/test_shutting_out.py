@@ -128,7 +128,7 @@ def test_a_node_that_missed_a_revocation_admits_nobody_until_it_has_read_the_cat
     cluster.up()
     wait_until(lambda: is_welcomed(ada, address))
     cluster.kill(0)
-    cluster.run("user", "revoke", "ada")
+    assert "node 0 hasn't heard" in cluster.run("user", "revoke", "ada", check=False).stderr
     cluster.down()
     with subprocess.Popen(
         [PROGRAM, "up", "--dir", cluster.directory, "--only", "0", "--units", "2"]
