@@ -7,25 +7,10 @@
 #include "catalog/record.h"
 #include "control/locked_directory.h"
 #include "control/own_place.h"
+#include "control/saved_catalog.h"
 
 namespace seamgrid {
 namespace {
-
-constexpr const char* kCatalogFile = "catalog";
-constexpr const char* kJournalStampFile = "journal_stamp";
-
-struct SavedCatalog {
-  std::string cluster;
-  NodeId node = 0;
-  Catalog catalog;
-  /// Those that have been members, or in this node's cluster file, besides the present members.
-  std::vector<NodeId> known_nodes;
-  std::vector<NodeId>
-      listed;  ///< In that run's cluster file, but for ids that have since been used elsewhere.
-  /// The `digest_of` that file's nodes, if `DataDirectory::file_has_matched`, or else 0.
-  uint64_t matched_file = 0;
-  SG_FIELDS(cluster, node, catalog, known_nodes, listed, matched_file)
-};
 
 uint64_t digest_of(const std::vector<Member>& nodes) {
   std::map<NodeId, std::string> addresses;

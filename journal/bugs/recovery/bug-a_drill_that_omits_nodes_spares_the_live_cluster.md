@@ -34,3 +34,8 @@ The scripts are `a_drill_spares_a_live_cluster_that_was_silent.py` and `a_drill_
 Nothing in a request says that it was meant for a drill. The flag would also keep every restored minority from rejoining by itself. `tests/bugs/open/a_drill_with_the_live_file_spares_the_live_cluster.py` shows it.
 Nor is the live cluster safe from a drill's `recover --gone`, which takes the operator's word that those machines have left.
 A second reader checked this. The script's two files are equal byte for byte, so its steps are exactly those of an operator who restores one node and then means to delete a stream.
+
+**Nor can it be refused.** The command goes to live nodes, with the live file and certificate, from a user who may delete. Whatever refuses it refuses every real deletion too. The file's `id` changes nothing, since a copy has it.
+
+**What replaces such a drill:** [`seamgrid restore DIR --as NAME`](../../decisions/founding.md#drills) runs copies under a name and addresses of their own, and writes the file for them. The manual describes no other way.
+`tests/disks/test_restore_command.py` deletes a stream in such a drill, beside the running original.

@@ -15,4 +15,4 @@
 **Cost:** A clock that was set far back during an earlier release's last run can make its upgraded node wait for absent replicas.
 
 **Left open:** 0.1.0 wrote no stamps, some file systems keep no birth times, and a copy of a short or busy run may be as slow as the original.
-A copy that root owns also counts the time until the node starts, since the node then changes its owner. Those still act as a disk that is rolled back.
+A copy that root owns also counts the time until the node starts, since the node then changes its owner. Those still act as a disk that is rolled back, unless the operator marks them with [`seamgrid restore`](../../decisions/founding.md#drills).
