@@ -208,18 +208,20 @@ def test_gaps_hold_up_no_other_users_streams(make_cluster: MakeCluster, tmp_path
 
 
 @pytest.mark.parametrize(
-    "entry",
+    ("entry", "cores"),
     [
-        {"distance": 21, "modules": [1, 1], "p_bulk": 1e-4, "rate": 20_000, "gaps": True, "count": 8},
-        {"distance": 9, "p_bulk": 0.001, "p_seam": 0.01, "estimator": "splitting"},
+        ({"distance": 21, "modules": [1, 1], "p_bulk": 1e-4, "rate": 20_000, "gaps": True, "count": 8}, 0.1),
+        ({"distance": 9, "p_bulk": 0.001, "p_seam": 0.01, "estimator": "splitting"}, 0.1),
+        # A busy machine may leave splitting only a tenth of a core, limit or no limit.
+        ({"distance": 9, "p_bulk": 0.001, "p_seam": 0.01, "estimator": "splitting"}, 0.02),
     ],
-    ids=["gaps", "splitting"],
+    ids=["gaps", "splitting", "splitting on a busy machine"],
 )
 def test_a_generator_keeps_to_a_users_cores(
-    make_cluster: MakeCluster, tmp_path: Path, entry: dict[str, object]
+    make_cluster: MakeCluster, tmp_path: Path, entry: dict[str, object], cores: float
 ) -> None:
     cluster = make_cluster(1, "--units", 1)
-    cluster.run("user", "limit", "default", "--cores", 0.1)
+    cluster.run("user", "limit", "default", "--cores", cores)
     job = Job(cluster, Sweep(tmp_path, {**entry, "rounds_per_shot": 21}, seconds=3600))
     wait_until(lambda: job.show()["seconds"] > 5)
     (generator,) = generators_of(cluster.node(0)["pid"])
@@ -238,8 +240,8 @@ def test_a_generator_keeps_to_a_users_cores(
         return ticks / os.sysconf("SC_CLK_TCK")
 
     before, began = background_seconds(), time.monotonic()
-    wait_until(lambda: background_seconds() > before + 2)
-    assert (background_seconds() - before) / (time.monotonic() - began) < 0.2
+    wait_until(lambda: background_seconds() > before + 20 * cores)
+    assert (background_seconds() - before) / (time.monotonic() - began) < 2 * cores
 
 
 def test_streams_without_a_clock_stop_near_their_max_errors(cluster: Cluster, tmp_path: Path) -> None:

@@ -10,7 +10,14 @@
 
 **Option:** Dropping runs past the share would lose up to an hour of work each time that someone submits.
 
-**Tests:** `WrongEstimates.*` and `test_long_runs_of_splitting_leave_another_user_a_share`. `SplitDealer.KeepsAUserWithinALimitOnCores` now slows its runs as a generator does, with the same bounds.
+**Tests:** `WrongEstimates.*` and `test_long_runs_of_splitting_leave_another_user_a_share`. `SplitDealer.KeepsAUserWithinALimitOnCores` at first slowed its own runs, and so showed no limit being enforced.
+Its runs now take all that the real `CoreBudget` lets them, within the same bounds. Each part of the limit was then taken out in turn:
+
+| Taken out | The test that fails |
+|---|---|
+| The dealer's use of the limit | That one, at 14 times the limit |
+| The budget's refusal | That one, at 1.8 times |
+| `SplitWorkers` setting the budget | `test_a_generator_keeps_to_a_users_cores`, at 8 times a limit of 0.02 cores. Its case of 0.1 cores passed, since a busy host gave splitting under 0.2 anyway. That is why the smaller case was added. |
 
 The script in `tests/bugs/replaced` has 770 rounds where its first form had 1,000, which are now refused. It was later seen to fail without the fix. We made the dealer give out a run only while the machine had a free core, as it once did.
 Bob's job then had no estimate after 40 s. The control passed on that build, and the script passes on the real one. Each is one run, on four busy cores.

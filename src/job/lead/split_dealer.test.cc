@@ -5,6 +5,7 @@
 #include <random>
 
 #include "job/policy.h"
+#include "sweep/run/core_budget.h"
 
 namespace seamgrid {
 namespace {
@@ -54,19 +55,29 @@ TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsA
   }
 }
 
+/// Each run takes a whole core whenever its budget lets it, as in `SplitWorkers`.
 TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
+  constexpr Duration kStep = JobPolicy::kVisitEvery / 25;
   for (const double limit : {0.5, 2.0}) {
     SplitDealer dealer = dealer_of(0);
-    std::map<uint64_t, double> seconds;
-    for (Time now; now < Time() + from_seconds(400); now += JobPolicy::kVisitEvery) {
+    CoreBudget budget;
+    std::map<uint64_t, Duration> ran;
+    for (Time now; now < Time() + from_seconds(400);) {
       LeaseTaker taker{1, 8, {kRun}, {{"ada", limit}}};
       const std::vector<RangeLease> leases = dealer.deal(taker, {}, now);
       for (const RangeLease& lease : leases) {
-        if (seconds[lease.first] >= 2) dealer.on_result(result_of(lease));
-        seconds[lease.first] += to_seconds(JobPolicy::kVisitEvery) *
-                                std::min(1.0, lease.split_cores.value() / double(leases.size()));
+        budget.set_cores(lease.split_cores.value());
+        if (ran[lease.first] >= from_seconds(2)) dealer.on_result(result_of(lease));
+      }
+      for (const Time visit = now + JobPolicy::kVisitEvery; now < visit; now += kStep) {
+        if (!budget.charge(0, now)) continue;
+        for (const RangeLease& lease : leases) {
+          ran[lease.first] += kStep;
+          budget.charge(to_seconds(kStep), now);
+        }
       }
     }
+    EXPECT_LE(budget.cpu_seconds() / 400 / limit, 1.01);
     EXPECT_NEAR(dealer.count(kRun, 0).split.value().seconds / 400 / limit, 0.93, 0.08);
   }
 }
