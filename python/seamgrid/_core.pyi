@@ -168,18 +168,20 @@ class DeviceStream:
     def save(self, *, already_raising: bool) -> None: ...
 
 class ShotLength:
+    rounds: int
     def __init__(self, rounds: int, /) -> None: ...
     @staticmethod
     def in_model_rounds(rounds: int, detectors: int | None, /) -> ShotLength: ...
+    @staticmethod
+    def of_passes(passes: int, circuit: str, model: Model, /) -> ShotLength: ...
 
 def check_length_is_clear(
     client: Client,
     name: StreamName,
     model: Model,
     length: ShotLength,
-    in_pass: int,
-    after_loop: int,
-    is_circuit: bool,
+    circuit: str | None,
+    is_error_model: bool,
     /,
 ) -> None: ...
 

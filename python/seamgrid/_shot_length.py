@@ -1,9 +1,14 @@
-"""`rounds_per_shot` counts a model's rounds, which needn't be its circuit's."""
+"""`rounds_per_shot` counts a model's rounds, which needn't be its circuit's. `passes` counts a loop's."""
+
+from typing import TypeAlias
 
 import stim
 
 from seamgrid import _core
+from seamgrid._exact_text import exact_text
 from seamgrid.model import Model, ModelRounds
+
+Source: TypeAlias = stim.Circuit | stim.DetectorErrorModel | Model
 
 
 def shot_length(rounds_per_shot: int) -> _core.ShotLength:
@@ -14,34 +19,28 @@ def shot_length(rounds_per_shot: int) -> _core.ShotLength:
     return _core.ShotLength(rounds_per_shot)
 
 
+def wanted_rounds(
+    rounds_per_shot: int | None, passes: int | None, source: Source, model: Model
+) -> int | None:
+    """The `rounds_per_shot` that a call asks for by either keyword."""
+    if passes is None:
+        return rounds_per_shot
+    if rounds_per_shot is not None:
+        raise _core.Error("give `passes` or `rounds_per_shot`, not both")
+    if not isinstance(source, stim.Circuit):
+        raise _core.Error("`passes` needs the circuit, since Stim folds an error model's loop as it likes")
+    if not 0 < passes < 2**64:
+        raise _core.Error(
+            f"a loop can't have {passes} passes; for an endless shot, give `rounds_per_shot=ENDLESS`"
+        )
+    return ModelRounds(_core.ShotLength.of_passes(passes, exact_text(source), model._compiled).rounds)
+
+
 def check_length_is_clear(
-    client: _core.Client,
-    name: _core.StreamName,
-    length: int,
-    source: stim.Circuit | stim.DetectorErrorModel | Model,
-    model: Model,
+    client: _core.Client, name: _core.StreamName, length: int, source: Source, model: Model
 ) -> None:
     """Raises `Error` if a producer's shots of that length may not be those that are meant."""
-    steps = () if isinstance(source, Model) else source
-    kinds = stim.CircuitRepeatBlock | stim.DemRepeatBlock
-    loops = [
-        (step.repeat_count, _detectors_in(step.body_copy()), k)
-        for k, step in enumerate(steps)
-        if isinstance(step, kinds)
-    ]
-    _, in_pass, place = max(loops, key=lambda loop: loop[0] * loop[1], default=(0, 0, 0))
-    after_loop = source[place + 1 :].num_detectors if isinstance(source, stim.Circuit) else 0
+    circuit = exact_text(source) if isinstance(source, stim.Circuit) else None
     _core.check_length_is_clear(
-        client,
-        name,
-        model._compiled,
-        shot_length(length),
-        in_pass,
-        after_loop,
-        isinstance(source, stim.Circuit),
+        client, name, model._compiled, shot_length(length), circuit, not isinstance(source, Model)
     )
-
-
-def _detectors_in(body: stim.Circuit | stim.DetectorErrorModel) -> int:
-    """An error model's pass also names detectors of later ones."""
-    return int((body * 2).num_detectors - body.num_detectors)

@@ -12,7 +12,7 @@ from seamgrid import _core
 from seamgrid._core import Error
 from seamgrid._padded_model import PaddedModel
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
-from seamgrid._shot_length import check_length_is_clear
+from seamgrid._shot_length import check_length_is_clear, wanted_rounds
 from seamgrid.consumer import Consumer
 from seamgrid.device import Device, _Destination
 from seamgrid.model import ENDLESS, Model
@@ -44,6 +44,7 @@ class Cluster(SavedOnLeaving):
         *,
         rule: str | None = None,
         rounds_per_shot: int | None = None,
+        passes: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
         when_full: WhenFull = "block",
@@ -59,7 +60,8 @@ class Cluster(SavedOnLeaving):
             source: What is decoded. Raw measurements need a circuit.
             rule: By default the stream's own, or the default rule for a new stream.
             rounds_per_shot: By default the source's, or that of the shot under way. If the source's rounds
-                repeat, it may be another, or `ENDLESS`.
+                repeat, it may be another, or `ENDLESS`. It is refused if they can be counted in two ways.
+            passes: Instead of that, for a circuit: how often its REPEAT block runs.
             core: The rounds that each window corrects. Fewer cut the delay, and cost more work: unless
                 it is given too, the buffer grows to keep the accuracy.
             buffer: The rounds read on either side of a core. Fewer cut the delay, and cost accuracy.
@@ -80,6 +82,7 @@ class Cluster(SavedOnLeaving):
             )
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
+        rounds_per_shot = wanted_rounds(rounds_per_shot, passes, source, model)
         length = model.rounds if rounds_per_shot is None else rounds_per_shot
         if not model.allows_length(length):
             shots = "endless shots" if length == ENDLESS else f"shots of {length} rounds"
@@ -129,6 +132,7 @@ class Cluster(SavedOnLeaving):
         dem: stim.DetectorErrorModel | Model | None = None,
         rule: str | None = None,
         rounds_per_shot: int | None = None,
+        passes: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
         soft_readout: bool = False,
@@ -146,6 +150,7 @@ class Cluster(SavedOnLeaving):
             dem=dem,
             rule=rule,
             rounds_per_shot=rounds_per_shot,
+            passes=passes,
             core=core,
             buffer=buffer,
             soft_readout=soft_readout,

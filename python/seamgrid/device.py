@@ -12,7 +12,7 @@ from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
 from seamgrid._exact_text import exact_text
 from seamgrid._saving import is_worker
-from seamgrid._shot_length import shot_length
+from seamgrid._shot_length import shot_length, wanted_rounds
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
@@ -56,6 +56,7 @@ class Device(DeviceStream):
         dem: stim.DetectorErrorModel | Model | None = None,
         rule: str | None = None,
         rounds_per_shot: int | None = None,
+        passes: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
         soft_readout: bool = False,
@@ -65,13 +66,14 @@ class Device(DeviceStream):
         Args:
             circuit: Says how measurements give detectors and observables.
             dem: The errors to decode by, if not the circuit's own. It has the same detectors and observables.
-            rounds_per_shot: For more or fewer passes of the circuit's loop, or `ENDLESS`.
+            rounds_per_shot: For shots of more or fewer rounds than the circuit's, or `ENDLESS`. It is refused
+                if the circuit's rounds can be counted in two ways.
+            passes: Instead of that: how often the circuit's REPEAT block runs.
             rule, core, buffer: As in `Cluster.open_producer`.
             soft_readout: Whether each piece comes with its `flip_probabilities` (docs/soft-input.md).
         """
         if not isinstance(circuit, stim.Circuit):
             raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
-        length = None if rounds_per_shot is None else shot_length(rounds_per_shot)
         blocks = blocks_when_full(_to.when_full)
         dem = error_model(circuit) if dem is None else dem
         if soft_readout and isinstance(dem, Model):
@@ -79,6 +81,8 @@ class Device(DeviceStream):
         model = dem if isinstance(dem, Model) else Model.from_detector_error_model(dem)
         if core is not None or buffer is not None:
             model = model.with_window(core=core, buffer=buffer)
+        rounds = wanted_rounds(rounds_per_shot, passes, circuit, model)
+        length = None if rounds is None else shot_length(rounds)
         if soft_readout and buffer:
             warnings.warn(
                 f"results that stay leaked for about {buffer} rounds, the given buffer, may multiply the "

@@ -3,6 +3,7 @@
 #include "decode/kernel.h"
 #include "device/circuit_converter.h"
 #include "device/circuit_interpreter.h"
+#include "device/round_count.h"
 
 namespace seamgrid {
 namespace {
@@ -38,8 +39,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
     device::check_length_is_clear(options.cluster, options.stream, model, wanted,
-                                  device::detectors_in_pass(circuit), device::detectors_after_loop(circuit),
-                                  /*is_circuit=*/true);
+                                  [&] { return device::doubt_about_rounds(circuit, model); });
     const bool has_choices = soft && soft->readout().has_choices();
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);

@@ -20,7 +20,8 @@ struct Measurements {
 class Device final : public DeviceStream {
  public:
   /// `circuit` is the text of a Stim circuit, whose noise doesn't matter. `model` has its detectors and
-  /// observables. Shots are as long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless.
+  /// observables. Shots are as long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless,
+  /// or `ShotLength::of_passes`.
   ///
   /// For soft readout (docs/soft-input.md), `soft_dem` is the text that `model` was compiled from. Each
   /// piece's probabilities then replace the circuit's own readout noise. The windows are widened for leaks,

@@ -57,6 +57,15 @@ class DeviceTest : public testing::Test {
   Bytes record_;
 };
 
+TEST_F(DeviceTest, PassesGiveTheShotsOfTheLongerCircuit) {
+  const std::string circuit = code_.circuit(20);
+  const Model model = compile_model(code_.dem(20), "code");
+  Device device(circuit, model, {}, ShotLength::of_passes(kRounds - 1, circuit, model));
+  append_until(device, record_.size());
+  EXPECT_EQ(device.position().shot, kShots);
+  EXPECT_EQ(device.position().index, 0);
+}
+
 TEST_F(DeviceTest, ClosingKeepsEveryRoundThatAnotherThreadAppended) {
   const RepetitionCode small{3};
   const Model model = compile_model(small.dem(30), "code");

@@ -6,7 +6,7 @@ namespace seamgrid {
 
 /// The rounds in a shot, or kEndless. They are the model's, which need not be the passes of a circuit's loop.
 struct ShotLength {
-  /// A bare number is refused where it could count either.
+  /// A bare number is refused unless the source's rounds can only be the model's (device/round_count.h).
   ShotLength(Round given) : rounds(given) {}  // NOLINT(google-explicit-constructor)
   /// A round may hold several passes, so two circuits may have as many rounds. Their `detectors` tell them
   /// apart.
@@ -21,6 +21,9 @@ struct ShotLength {
     const Round own = model.source_length();
     return in_model_rounds(own, model.first_detector(own, own));
   }
+  /// That of a circuit whose REPEAT block runs so many times. `model` is that of the circuit as it is. Throws
+  /// `Error` if it has no shots of that length.
+  static ShotLength of_passes(uint64_t passes, std::string_view circuit, const Model& model);
 
   Round rounds;
   bool is_bare = true;
@@ -34,11 +37,10 @@ namespace device {
 void refuse_unless_stored(Client* cluster, const StreamName& name, const Model& model, Round length,
                           const std::string& refusal);
 
-/// Does that if the model's shots of this length may not be those that are meant. Its source's loop has
-/// `in_pass` detectors in a pass, or 0 if that isn't known, and `after_loop` follow it. Stim folds an error
-/// model's loop as it likes, so a circuit's counts for more.
+/// Calls `refuse_unless_stored` if the model's shots of this length may not be those that are meant.
+/// `find_doubt` gives the source's `doubt_about_rounds`.
 void check_length_is_clear(Client* cluster, const StreamName& name, const Model& model,
-                           const ShotLength& length, uint64_t in_pass, uint64_t after_loop, bool is_circuit);
+                           const ShotLength& length, const std::function<std::string()>& find_doubt);
 
 }  // namespace device
 }  // namespace seamgrid

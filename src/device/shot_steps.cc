@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/error.h"
+#include "model/limits.h"
 
 namespace seamgrid::device {
 namespace {
@@ -168,12 +169,36 @@ uint64_t detectors_in_pass(const Circuit& circuit) {
   return circuit.instructions.empty() || largest->body.empty() ? 0 : largest->counts.detectors;
 }
 
-uint64_t detectors_after_loop(const Circuit& circuit) {
-  if (circuit.instructions.empty()) return 0;
-  circuit::Counts after;
-  for (const Instruction& each : std::span(find_largest(circuit) + 1, circuit.instructions.end()))
-    after.add(each.counts, each.passes);
-  return after.detectors;
+Round rounds_in_passes(const Circuit& circuit, const Model& model, uint64_t passes) {
+  const Round own = model.source_length();
+  check_match(circuit, model, own);
+  const auto loops = std::ranges::count_if(circuit.instructions, [](const Instruction& each) {
+    return !each.body.empty() && each.counts.detectors != 0;
+  });
+  if (loops != 1)
+    throw Error("`passes` needs one outer REPEAT block with detectors, and the circuit has {}", loops);
+  const uint64_t own_passes = find_largest(circuit)->passes;
+  if (passes == own_passes) return own;
+
+  const std::variant<Loop, Obstacle> found = find_loop(circuit, model);
+  const Loop* const loop = std::get_if<Loop>(&found);
+  if (loop == nullptr || !model.allows_length(own + loop->stride_rounds)) {
+    const bool has_rec = loop == nullptr && std::get<Obstacle>(found) == kRecAcrossLoop;
+    throw Error(
+        "for another number of passes than {}, {}", own_passes,
+        has_rec ? kRecAcrossLoop : "give a circuit with enough of them for its model's rounds to repeat");
+  }
+  const uint64_t spare = loop->spare_strides - loop->named_strides;
+  const uint64_t fewest = own_passes - spare * loop->stride_passes;
+  if (passes < fewest || (passes - fewest) % loop->stride_passes != 0) {
+    throw Error("the circuit's model allows {} passes, or more in steps of {}, but not {}", fewest,
+                loop->stride_passes, passes);
+  }
+  const uint64_t strides = (passes - fewest) / loop->stride_passes;
+  const Round shortest = own - spare * loop->stride_rounds;
+  if (strides > (kMaxShotLength - shortest) / loop->stride_rounds)
+    throw Error("{} passes make more than {} rounds, the limit", passes, kMaxShotLength);
+  return shortest + strides * loop->stride_rounds;
 }
 
 std::function<bool(Round)> lengths_that_move_recs(const Circuit& circuit, const Model& model) {

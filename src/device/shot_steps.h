@@ -25,7 +25,10 @@ std::optional<Folding> fold_rounds(std::vector<Item>& rounds, Round middle, Roun
 
 /// In one pass of its largest loop, or 0 if it has none.
 uint64_t detectors_in_pass(const circuit::Circuit& circuit);
-uint64_t detectors_after_loop(const circuit::Circuit& circuit);
+
+/// The model's rounds in a shot whose loop has so many passes. Throws `Error` if the circuit doesn't have
+/// just one loop with detectors, or the model has no such shot.
+Round rounds_in_passes(const circuit::Circuit& circuit, const Model& model, uint64_t passes);
 
 /// Tells whether shots of a length would make a `rec` after the loop name another result. `ShotSteps` refuses
 /// those.

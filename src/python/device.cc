@@ -4,6 +4,7 @@
 #include <nanobind/stl/pair.h>
 #include <nanobind/stl/string_view.h>
 
+#include "device/round_count.h"
 #include "python/device.h"
 #include "rounds/samples/bits.h"
 
@@ -99,6 +100,16 @@ void bind_stream(nb::module_& module) {
       .def("save", &save, nb::arg("already_raising"));
 }
 
+/// Without a `circuit`, the source is an error model, or else `model` itself, which has only its own rounds.
+void check_producers_length(Client* cluster, const StreamName& name, const Model& model,
+                            const ShotLength& length, std::optional<std::string_view> circuit,
+                            bool is_error_model) {
+  device::check_length_is_clear(cluster, name, model, length, [&] {
+    if (circuit) return device::doubt_about_rounds(circuit::parse_circuit(*circuit, "the circuit"), model);
+    return is_error_model ? device::doubt_about_rounds(model) : "";
+  });
+}
+
 }  // namespace
 
 void bind_device(nb::module_& module) {
@@ -107,8 +118,11 @@ void bind_device(nb::module_& module) {
   bind_soft_decoder(module);
   nb::class_<ShotLength>(module, "ShotLength")
       .def(nb::init<Round>())
-      .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none());
-  module.def("check_length_is_clear", &device::check_length_is_clear, WithoutGil());
+      .def_ro("rounds", &ShotLength::rounds)
+      .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none())
+      .def_static("of_passes", &ShotLength::of_passes, WithoutGil());
+  module.def("check_length_is_clear", &check_producers_length, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+             nb::arg().none(), nb::arg(), WithoutGil());
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
       .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<ShotLength>,

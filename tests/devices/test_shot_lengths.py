@@ -89,7 +89,7 @@ def test_a_circuit_without_coordinates_keeps_its_own_length_or_is_refused(rounds
         for d in (3, 5)
     )
     sg.Device(large, rounds_per_shot=rounds).end_shot(large.compile_sampler().sample(1)[0])
-    with pytest.raises(sg.Error, match=rf"has {rounds + 1} rounds.*only {rounds}"):
+    with pytest.raises(sg.Error, match=rf"has {rounds + 1} rounds.*checks {rounds} times"):
         sg.Device(small, rounds_per_shot=max(rounds, 7))  # The short one's model has no other length.
 
 
@@ -107,29 +107,27 @@ def checked_chain(passes: int, ending: str, place: str) -> stim.Circuit:
 @pytest.mark.parametrize("place", ["({}, 0)", ""], ids=["coordinates", "none"])
 @pytest.mark.parametrize("ending", ["nothing", "noise and checks", "noisy checks", "checks"])
 @pytest.mark.parametrize("kind", ["device", "producer"])
-def test_a_bare_length_is_refused_if_the_last_pass_is_taken_for_the_readout(
+def test_a_circuit_that_ends_without_a_readout_takes_passes_and_no_bare_length(
     cluster_file: Path, kind: str, ending: str, place: str
 ) -> None:
     short, long = (checked_chain(passes, ending, place) for passes in (20, 40))
 
-    def shots_at(rounds: int, circuit: stim.Circuit) -> tuple[int, ...]:
+    def shots_at(circuit: stim.Circuit, **length: int) -> tuple[int, ...]:
         client, name = sg.Cluster(cluster_file), uuid.uuid4().hex
         if kind == "device":
-            with client.open_device(name, short, rounds_per_shot=rounds) as device:
+            with client.open_device(name, short, **length) as device:
                 for shot in circuit.compile_sampler(seed=1).sample(3):
                     device.append_measurements(shot)
                 return tuple(device.position)
-        with client.open_producer(name, short, rounds_per_shot=rounds) as producer:
+        with client.open_producer(name, short, **length) as producer:
             producer.append(circuit.compile_detector_sampler(seed=1).sample(3).ravel())
             return producer.position.shot, producer.position.round
 
     for passes, circuit in (40, long), (19, checked_chain(19, ending, place)):
-        if ending == "nothing":
-            with pytest.raises(sg.Error, match="last pass for the readout"):
-                shots_at(passes, circuit)
-        else:  # The model has a round for each pass.
-            assert shots_at(passes, circuit) == (3, 0)
-    assert shots_at(sg.Model.from_stim_circuit(long).rounds, long) == (3, 0)
+        with pytest.raises(sg.Error, match="could count either.*`passes`"):
+            shots_at(circuit, rounds_per_shot=passes)
+        assert shots_at(circuit, passes=passes) == (3, 0)
+    assert shots_at(long, rounds_per_shot=sg.Model.from_stim_circuit(long).rounds) == (3, 0)
 
 
 def heralded_chain(passes: int, first_round: bool, readout_time: int, erasure: float) -> stim.Circuit:
@@ -149,21 +147,45 @@ def heralded_chain(passes: int, first_round: bool, readout_time: int, erasure: f
 
 @pytest.mark.parametrize("erasure", [0.01, 0])
 @pytest.mark.parametrize(
-    ("first_round", "readout_time", "refusal"),
-    [(True, 1, ""), (True, 0, "last pass for the readout"), (False, 1, "piece of a pass"), (False, 0, "")],
+    ("first_round", "readout_time", "is_shifted"),
+    [(True, 1, False), (True, 0, True), (False, 1, True), (False, 0, False)],
 )
-def test_early_heralds_refuse_a_bare_length_just_where_it_would_shift_shots(
-    cluster_file: Path, first_round: bool, readout_time: int, refusal: str, erasure: float
+def test_early_heralds_and_a_perfect_last_round_shift_no_shot(
+    cluster_file: Path, first_round: bool, readout_time: int, is_shifted: bool, erasure: float
 ) -> None:
     short, long = (heralded_chain(n - first_round, first_round, readout_time, erasure) for n in (20, 40))
     client, rounds = sg.Cluster(cluster_file), sg.Model.from_stim_circuit(long).rounds
-    assert (rounds != 40) == bool(refusal)
+    assert (rounds != 40) == is_shifted
     for opening in client.open_device, client.open_producer:
-        if refusal:
-            with pytest.raises(sg.Error, match=refusal):
-                opening(uuid.uuid4().hex, short, rounds_per_shot=40)
-        else:
+        with pytest.raises(sg.Error, match="could count either"):
             opening(uuid.uuid4().hex, short, rounds_per_shot=40)
-    device = sg.Device(short, rounds_per_shot=rounds if refusal else 40)
-    device.append_measurements(long.compile_sampler(seed=1).sample(3).ravel())
-    assert tuple(device.position) == (3, 0)
+    for device in sg.Device(short, rounds_per_shot=rounds), sg.Device(short, passes=40 - first_round):
+        device.append_measurements(long.compile_sampler(seed=1).sample(3).ravel())
+        assert tuple(device.position) == (3, 0)
+
+
+@pytest.mark.parametrize(
+    ("circuit", "length", "cause"),
+    [
+        (DOUBLED, {"passes": 30, "rounds_per_shot": 60}, "not both"),
+        (DOUBLED, {"passes": 0}, "can't have 0 passes"),
+        (DOUBLED, {"passes": 2**63}, "the limit"),
+        (DOUBLED.flattened(), {"passes": 30}, "the circuit has 0"),
+        (DOUBLED + stim.Circuit(f"MPAD 0 \n REPEAT 3 {{ \n {ROUND} }}"), {"passes": 30}, "the circuit has 2"),
+        (checked_chain(2, "checks", ""), {"passes": 30}, "give a circuit with enough"),
+        (unreset_repetition_code(25), {"passes": 98}, "in steps of 2, but not 98"),
+        (tossed_memory(10, "OBSERVABLE_INCLUDE(0) {}"), {"passes": 30}, "reach across"),
+    ],
+)
+def test_passes_that_make_no_shot_are_refused(
+    cluster_file: Path, circuit: stim.Circuit, length: dict[str, int], cause: str
+) -> None:
+    client = sg.Cluster(cluster_file)
+    for opening in client.open_device, client.open_producer:
+        with pytest.raises(sg.Error, match=cause):
+            opening(uuid.uuid4().hex, circuit, **length)
+
+
+def test_an_error_model_has_no_passes(cluster_file: Path) -> None:
+    with pytest.raises(sg.Error, match="needs the circuit"):
+        sg.Cluster(cluster_file).open_producer(uuid.uuid4().hex, DOUBLED.detector_error_model(), passes=30)

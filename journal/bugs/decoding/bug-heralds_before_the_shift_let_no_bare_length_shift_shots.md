@@ -22,15 +22,17 @@ They vary the order of heralds, checks and shift, the head and the readout. Stim
 A second tester showed that the rule for pieces refused right lengths if the last round is written after the loop and shares the readout's time. So it now holds only if no more than a readout follows the loop.
 Of 6,000 of that tester's circuits, 430 that were shifted are refused. So are 2 of the 2,986 right ones, whose heralds have a chance of 0.
 
-**Tests.** The script, `a_last_round_after_the_loop_keeps_its_bare_length`, and `test_early_heralds_refuse_a_bare_length_just_where_it_would_shift_shots`.
+**Tests.** The script, `a_last_round_after_the_loop_keeps_its_bare_length`, and `test_early_heralds_and_a_perfect_last_round_shift_no_shot`.
 
 **Cost.** A bare number that counted such a model's own rounds is refused too, unless the stream has that length.
 
 ## What remains
 
+Nothing now: [a list of what has one meaning](../../decisions/shot-lengths.md) replaced these rules, and both scripts below pass. This is what remained in 0.4.0.
+
 Of the 419 that are still taken, 250 have one check or a perfect readout, where a lone check looks like a herald. The others have a layer outside the loop's passes: first heralds with a time of their own, or a piece of a pass after a whole first round. Like a perfect closing round, that is a round for one user and none for another,
 and the manual says that the number counts the model's rounds. So a refusal would stop right programs.
-`tests/bugs/open/a_layer_before_the_loop_lets_no_bare_length_shift_shots.py` shows it.
+`tests/bugs/fixed/a_layer_before_the_loop_lets_no_bare_length_shift_shots.py` shows it.
 
 A last round that is written after the loop and shares the readout's time is lost too, as `a_last_round_after_the_loop_lets_no_bare_length_shift_shots` there shows. By its detectors it is a large readout, which right programs have.
 In all, 836 of that tester's 6,000 circuits, which vary such things on purpose, still shift. Only refusing every bare number would end that, and would stop every program that gives one rightly.

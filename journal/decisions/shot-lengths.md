@@ -1,0 +1,40 @@
+# When a bare `rounds_per_shot` is taken
+
+**Problem.** A device or a producer can stretch a short circuit. The number that it gets counts the model's rounds, which are layers of detectors, and the user counts her circuit's.
+If the two differ by one, every shot starts at the wrong measurement, in silence. Three releases listed the shapes that differ, and refused those.
+Each list was broken by the next tester, [the last by 836 of 6,000 circuits](../bugs/decoding/bug-heralds_before_the_shift_let_no_bare_length_shift_shots.md).
+
+| Option | Verdict |
+|---|---|
+| Add the two open shapes to the list | The list reads a model's detector counts, by which a last round at the readout's time is just a large readout. |
+| Refuse every bare number beside a loop | Sound, but stops every program that uses Stim's memories rightly. |
+| Count the circuit's rounds, and convert | Silently changes the shots of programs that count the model's, as the manual told them to. |
+| **List what has one meaning, refuse all else, and offer `passes`** | Chosen. An unforeseen shape is now refused, and not shifted. |
+
+**What has one meaning.** The measurements say what a round is, and the old check never read them. `device/round_count.cc` counts how often each product of Paulis that a detector names is measured.
+The number is taken if every such count is the model's rounds, but for a readout of single qubits; a pass is one round; the rounds have noise in as many places; and any coordinates give the model its time.
+
+`passes` needs none of that. It follows from the detectors in a pass and in the model's period. With two outer loops it would be a guess again, so it is refused.
+
+**Check.** `tests/devices/memory_styles.py` draws repetition and surface codes that vary the preparation, heralds, resets, times, rounds in a pass and around the loop, a closing round and the readout.
+Each length is compared with the longer circuit: where three of Stim's shots end, their observables, and their predictions. Of 6,000 circuits:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| 3,733 with one count of rounds: taken and right | 1,654 | 1,434 |
+| Taken, and shifted | 442 | 0 |
+| Refused | 1,637 | 2,299 |
+| 2,267 with a perfect round, and so two counts: taken, and shifted for one of them | 1,138 | 0 |
+| `passes` taken, all right | | 5,999 |
+
+So 269 right numbers are now refused, and 49 that were refused are taken. Of the 269, 147 have checks at two times in a round, which looks like a Floquet code, and 122 use other ancillas in the first round.
+`SEAMGRID_STYLES=6000 pytest -s tests/devices/test_generated_lengths.py` repeats the right column.
+
+**Wrong guesses.**
+
+- That counting measurements would do. It shifted 84 of 6,000: a perfect round that measures the same products is a round by that count, and none for many users. So the noise between a check's measurements is compared too.
+- That each qubit is measured once in a round. The built-in circuit's teleported gates reuse theirs, so only results that a detector names count.
+- That an error model's first layer must have more than heralds. At distance 2, Stim's decomposition makes real checks look like heralds.
+
+**What remains.** An error model has no measurements. Its number is taken if a coordinate is time and its rounds are alike, and its last layer then counts as the readout, even if it was a round.
+A `Model` has only its own rounds, so any number is taken. Both matter only to producers, and giving the circuit avoids them.

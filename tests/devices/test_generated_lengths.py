@@ -1,0 +1,110 @@
+"""No length that is taken shifts a shot, however the circuit is written. Stim says what the shots are."""
+
+import os
+import uuid
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import product
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stim
+
+import seamgrid as sg
+from devices.memory_styles import Style, memory
+from seamgrid.circuits import error_model, modular_memory
+
+STYLES = int(os.environ.get("SEAMGRID_STYLES", 200))
+SHORT, LONG = 14, 26  # Passes.
+
+
+def passes_of(circuit: stim.Circuit) -> int:
+    (loop,) = (each for each in circuit if isinstance(each, stim.CircuitRepeatBlock))
+    return int(loop.repeat_count)
+
+
+def check_shots(device: sg.Device, circuit: stim.Circuit) -> None:
+    bits = circuit.compile_sampler(seed=1).sample(3)
+    device.append_measurements(bits.ravel())
+    assert tuple(device.position) == (3, 0)
+    device.close()
+    events, flips = circuit.compile_m2d_converter().convert(measurements=bits, separate_observables=True)
+    ends = [update for update in device if update.completes_shot]
+    # Stim's flips are relative to its reference sample, whose observables are 0 in these memories.
+    assert np.array_equal([each.observables ^ each.prediction for each in ends], flips)
+    assert np.array_equal([each.prediction for each in ends], sg.Decoder(circuit).decode_batch(events))
+
+
+def verdicts(style: Style) -> Iterator[str]:
+    short, long = memory(style, SHORT), memory(style, LONG)
+    for keyword, numbers in ("passes", {passes_of(long)}), ("rounds_per_shot", style.counts(LONG)):
+        for number in numbers:
+            try:
+                device = sg.Device(short, **{keyword: number})
+            except sg.Error:
+                yield f"{keyword} refused"
+                continue
+            check_shots(device, long)
+            assert len(numbers) == 1, "only one of two meanings was taken"
+            yield f"{keyword} taken"
+
+
+def test_no_length_of_a_generated_circuit_shifts_its_shots() -> None:
+    found = Counter[str]()
+    for style in map(Style.drawn, range(STYLES)):
+        try:
+            found.update(verdicts(style))
+        except AssertionError as error:
+            raise AssertionError(style) from error
+    print(found)
+    assert found["passes taken"] > 0.9 * STYLES
+    assert min(found["rounds_per_shot taken"], found["rounds_per_shot refused"]) > 0.1 * STYLES
+
+
+def usual_memories(rounds: int) -> Iterator[stim.Circuit]:
+    codes = [f"surface_code:{kind}rotated_memory_{basis}" for kind in ("", "un") for basis in "xz"]
+    for code, distance in product(["repetition_code:memory", *codes], (2, 3)):
+        yield stim.Circuit.generated(
+            code, distance=distance, rounds=rounds, after_clifford_depolarization=0.01
+        )
+    for seam, distance in product(("direct", "teleported"), (2, 3)):
+        yield modular_memory(distance=distance, rounds=rounds, p_bulk=0.001, seam=seam)
+
+
+@pytest.mark.parametrize(("own", "wanted"), [(1, 1), (2, 2), (3, 3), (12, 12), (12, 30), (30, 12)])
+def test_stims_memories_and_the_built_in_one_take_a_bare_length(
+    cluster_file: Path, own: int, wanted: int
+) -> None:
+    client = sg.Cluster(cluster_file)
+    for given, meant in zip(usual_memories(own), usual_memories(wanted), strict=True):
+        check_shots(sg.Device(given, rounds_per_shot=wanted), meant)
+        for source in given, given.flattened(), error_model(given):
+            with client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=wanted) as producer:
+                assert producer.model.first_detector(wanted, rounds_per_shot=wanted) == meant.num_detectors
+
+
+def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
+    """An error model doesn't show whether its last layer is a readout, so it gets only circuits with one."""
+    client, taken = sg.Cluster(cluster_file), Counter[str]()
+    for style in map(Style.drawn, range(STYLES // 4)):
+        short, long = memory(style, SHORT), memory(style, LONG)
+        rounds = {"rounds_per_shot": min(style.counts(LONG))}
+        calls = {"passes": (short, {"passes": passes_of(long)}), "loop": (short, rounds)}
+        calls["flat"] = short.flattened(), rounds
+        if style.readout == "next time" and not style.closing:
+            calls["dem"] = error_model(short), rounds
+        for kind, (source, length) in calls.items():
+            name, producer = uuid.uuid4().hex, None
+            with suppress(sg.Error):
+                producer = client.open_producer(name, source, **length)
+            if producer is None:
+                continue
+            with producer:
+                producer.append(long.compile_detector_sampler(seed=1).sample(3).ravel())
+                assert (producer.position.shot, producer.position.round) == (3, 0), (kind, style)
+            client.delete_stream(name)
+            taken[kind] += 1
+    print(taken)
+    assert len(taken) == 4
