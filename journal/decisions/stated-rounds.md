@@ -23,3 +23,39 @@ twice. A stated 1 is never refused, since rows of a single round's detectors loo
 
 Lattice surgery with one and three merges, stability experiments and Stim's generated memories were all taken at their true lengths.
 At three times those they were refused, except that files of one round got the warning.
+
+## A warning was not enough
+
+The table above is that of 0.4.0. Its refusals stand. But a warning scrolls away, and the rate is published: 3 passed for 30 with one, and 31 without.
+A file can't disprove those, since [the same file and number are right for another user](../bugs/limits/bug-wrong_stated_rounds_are_refused.md).
+
+Now a number is *confirmed* only if it equals something that the file counts: L, L over the rounded s, or how often the circuit measures its median check.
+Any other goes into the results as `unchecked_rounds`, with `rounds` null, unless the entry has `trust_rounds = true`.
+
+| Where to mark the point | Verdict |
+|---|---|
+| Beside `rounds`, under the same `strong_id` | Insisting would keep the point. But sinter and earlier releases would go on dividing, and one id would have two sets of metadata. |
+| **In place of `rounds`** | Chosen. Every reader withholds by itself. Insisting makes another point, with the id that 0.4.0 gave it. |
+
+The cost was measured on true counts of 161 circuits, most of them written in odd ways on purpose, and on their error models:
+
+| True counts that pass in silence | 0.4.0 | Now |
+|---|---|---|
+| Circuits | 139 | 151: the measurements confirm 16 more, and 4 are withheld |
+| Error models | 139 | 86: the other 53 aren't exactly what the file counts, just as 31 isn't 30 |
+
+Those 57 all come from the odd styles. An error model of Stim's memories or of the built-in circuit has just its rounds.
+
+## The clock
+
+`rate` counted the model's rounds, even beside stated ones. With links in every fourth round, 49 rounds are 13 of the model's, and the clock ran 3.8 times too fast.
+
+| Option | Verdict |
+|---|---|
+| Give the clock both lengths | Every stored job would change its pace in mid-run, unless plans got a new field, which older generators would ignore. |
+| **Convert `rate` once, when the models are built** | Chosen. Plans, cursors and nodes count the model's rounds as ever, so no format changes. |
+
+`UsersRounds` converts back whatever is shown, for each stream before any sum. It needs only what plans already have. So a job of 0.4.0 keeps its pace, and its report tells that pace truly, in the stated rounds.
+A lead of 0.4.0 would write the report in the model's rounds, so a new job with such a clock needs upgraded nodes.
+
+The model's rounds are spread evenly over a shot, though the first may hold fewer of the user's. That moves a round's due time by less than one of the model's rounds.

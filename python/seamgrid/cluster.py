@@ -181,6 +181,7 @@ class Cluster(SavedOnLeaving):
         max_shots: int | None = None,
         max_errors: int | None = None,
         max_relative_error: float | None = None,
+        trust_rounds: bool = False,
         estimator: str | None = None,
         decoders: Iterable[str] | None = None,
         seconds: float | None = None,
@@ -191,6 +192,7 @@ class Cluster(SavedOnLeaving):
         from seamgrid.sweeps import Job  # Streams needn't wait for sinter to load.
 
         keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
+        keys["trust_rounds"] = trust_rounds or None
         flags = {"seconds": seconds, "seed": seed, "save_failures": save_failures}
         return Job._submit(self._file, tasks, flags, estimator=estimator, decoders=decoders, **keys)
 

@@ -51,7 +51,7 @@ class Estimate:
     decoder: str
     json_metadata: Any
     per_shot: Interval | None  # None while there are too few runs.
-    per_round: Interval | None  # None too unless the metadata has `rounds`.
+    per_round: Interval | None  # None too unless the metadata has confirmed or trusted `rounds`.
 
 
 def _ids_in(out: Path, run: int) -> list[str]:
@@ -244,6 +244,7 @@ def collect(
     max_shots: int | None = None,
     max_errors: int | None = None,
     max_relative_error: float | None = None,
+    trust_rounds: bool = False,
     decoders: Iterable[str] | None = None,
     custom_decoders: Mapping[str, sinter.Decoder] | None = None,
     seconds: float | None = None,
@@ -258,6 +259,7 @@ def collect(
         tasks: `sinter.Task`s, or the path of a workload. A task's own error model, postselection, decoder,
             `max_shots` and `max_errors` hold.
         max_relative_error: Stops a task once one standard error is this share of its rate.
+        trust_rounds: Divide rates by the metadata's `rounds`, even if the circuit doesn't confirm them.
         decoders: Rules, such as "plain" or "seamgrid-plain-2", and sinter's or custom ones, for the tasks
             that name no decoder. All get the same shots, and the first rule's errors decide when to stop.
         seconds: Stops all tasks after this long.
@@ -273,6 +275,7 @@ def collect(
     if others and out is not None:
         raise Error(f"`out` can't keep the counts of {min(others)}; leave one of the two out")
     keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
+    keys["trust_rounds"] = trust_rounds or None
     with _written(
         tasks, decoders=[name for name in names if name not in others], seconds=seconds, out=out, **keys
     ) as (
@@ -309,6 +312,7 @@ def estimate(
     tasks: Work,
     *,
     max_relative_error: float | None = None,
+    trust_rounds: bool = False,
     decoders: Iterable[str] | None = None,
     seconds: float | None = None,
     seed: int | None = None,
@@ -318,7 +322,10 @@ def estimate(
     """As `collect`, but by splitting (docs/splitting.md), for rates that are too low to count."""
     estimator = None if isinstance(tasks, str | os.PathLike) else "splitting"
     keys = {"estimator": estimator, "max_relative_error": max_relative_error, "decoders": decoders}
-    with _written(tasks, seconds=seconds, out=out, **keys) as (workload, spare):
+    with _written(tasks, seconds=seconds, out=out, trust_rounds=trust_rounds or None, **keys) as (
+        workload,
+        spare,
+    ):
         results = spare if out is None else Path(out)
         report = _sweep(
             workload if out is None else _kept_in(results, workload),

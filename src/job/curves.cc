@@ -26,7 +26,9 @@ JobCurves curves_of(const JobPlan& plan) {
   if (x != choices.end()) {
     // These follow from the others, and would give each point a curve of its own.
     for (const std::string key : {curves.x_name.c_str(), "noise_id", "file"}) values.erase(key);
-    if (curves.x_name == "d" || values.contains("d")) values.erase("rounds");
+    if (curves.x_name == "d" || values.contains("d")) {
+      for (const char* key : {"rounds", "unchecked_rounds"}) values.erase(key);
+    }
   }
   for (const nlohmann::json& point : points) {
     std::string name;

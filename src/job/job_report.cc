@@ -82,9 +82,10 @@ void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams,
       const Offers& last = streams[i].offers;
       const StreamTimeline::Sample sample =
           at < own.size() ? own[at] : StreamTimeline::Sample{last.due, 0, last.refused};
-      sum.due += sample.due;
-      sum.delivered += sample.due - sample.backlog;
-      sum.refused += sample.refused;
+      const UsersRounds users = run.streams[i].plan.users_rounds();
+      sum.due += users(sample.due);
+      sum.delivered += users(sample.due - sample.backlog);
+      sum.refused += users(sample.refused);
       if (sample.worst_lag_us == 0) continue;
       const Duration lag = std::chrono::microseconds(sample.worst_lag_us);
       outcome.timeline.add_lag(lag, 1);
@@ -100,7 +101,7 @@ void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams,
   }
 }
 
-void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
+void report_moves(const PlannedRun& run, const std::vector<StreamFigures>& streams, Json& report) {
   Histogram outside;
   Histogram after;
   Histogram longest;
@@ -116,7 +117,7 @@ void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
     p99s.add(stream.lag.quantile(0.99));
     moves += stream.moves;
     moved += stream.moves != 0 ? 1 : 0;
-    refused += stream.offers.refused - stream.refused_after_moves;
+    refused += run.streams[i].plan.users_rounds()(stream.offers.refused - stream.refused_after_moves);
     report["by_stream"][i].update({{"generators", stream.generators},
                                    {"moves", stream.moves},
                                    {"lag_outside_moves_ms", quantiles(stream.lag)}});
@@ -331,7 +332,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
           due, run.rounds_due(i, least_age - LeadPolicy::kCursorsAge, logged[run.places[i].point].errors));
     outcome.making_delays.add(figures.making);
     outcome.clocked_seconds = std::max(outcome.clocked_seconds, figures.clocked_seconds);
-    outcome.delivered_by_stop += figures.delivered_by_stop;
+    outcome.delivered_by_stop += run.streams[i].plan.users_rounds()(figures.delivered_by_stop);
     outcome.checking_cpu_seconds += figures.checking_cpu_seconds;
     last_arrival_s = std::max(last_arrival_s, figures.last_arrival_s);
   }
@@ -347,7 +348,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   report.erase("lag_after_stop_ms");
   report["client_ns_per_defect"].erase("reference");
   report["reference_sample"].erase("cpu_seconds");
-  report_moves(streams, report);
+  report_moves(run, streams, report);
   if (!split.tallies.empty()) report_splitting(split, report);
   if (unlogged) report_unlogged(*unlogged, report);
   for (size_t i = 0; i < run.points.size(); ++i) {

@@ -37,10 +37,10 @@ nlohmann::json metadata_in_name(const Path& file) {
 }
 
 void check_metadata(const nlohmann::json& metadata, bool of_built_in_circuit) {
-  const std::set<std::string> ours{"user",      "file",   "noise_id",    "observables",       "core",
-                                   "buffer",    "rule",   "decoder",     "superseded",        "strong_id",
-                                   "shots",     "errors", "discards",    "observable_errors", "flag",
-                                   "estimator", "versus", "decoder_dem", "postselected",      "decoding_id"};
+  const std::set<std::string> ours{
+      "user",    "file",       "noise_id",  "observables", "core",         "buffer",      "rule",
+      "decoder", "superseded", "strong_id", "shots",       "errors",       "discards",    "observable_errors",
+      "flag",    "estimator",  "versus",    "decoder_dem", "postselected", "decoding_id", "unchecked_rounds"};
   const std::set<std::string> circuits{"d",     "modules", "rounds", "p_bulk", "p_seam",
                                        "basis", "noise",   "seam",   "p_wait"};
   constexpr size_t kMostBytes = 127 << 10;  // sinter reads 128 KiB, and the results add keys of their own.

@@ -69,6 +69,17 @@ void check_decoder_dem(const StreamEntry& entry, const SimulatedDevice& device) 
       file->decoder_dem.string(), file->path.string());
 }
 
+/// For an entry with a clock and stated rounds. Both rates give as many shots a second.
+double rate_in_model_rounds(const StreamEntry& entry, Round shot_length) {
+  const double rate =
+      *entry.rate * (static_cast<double>(shot_length) / static_cast<double>(*entry.stated_rounds));
+  if (rate < kLeastClockRate || rate > kMostClockRate) {
+    throw Error("{}: that `rate` is {:g} of its model's rounds a second; expected {:g} to {:g}",
+                entry.file_label, rate, kLeastClockRate, kMostClockRate);
+  }
+  return rate;
+}
+
 std::optional<std::string> doubt_about_model(const SimulatedDevice& device) {
   if (device.facts.unmatched_errors == 0) return std::nullopt;
   return fmt::format(
@@ -127,7 +138,7 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   Doubts about_lengths;
   Doubts about_windows;
   for (size_t i = 0; i < devices.size(); ++i) {
-    const StreamEntry& entry = workload.entries[i];
+    StreamEntry entry = workload.entries[i];
     auto& [device, id, unrevised_id, names] = distinct[{devices[i].get(), entry.windows}];
     if (!device) {
       device = with_windows(devices[i], entry.windows);
@@ -143,7 +154,10 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     check_model(entry, model, length);
     check_decoder_dem(entry, *device);
     about_models.add(entry, doubt_about_model(*device));
-    about_lengths.add(entry, check_stated_rounds(entry, *device));
+    const std::optional<std::string> doubt = check_stated_rounds(entry, *device);
+    entry.has_unchecked_rounds = doubt && !entry.trusts_rounds;
+    if (entry.has_unchecked_rounds) about_lengths.add(entry, doubt);
+    if (entry.rate && entry.stated_rounds) entry.rate = rate_in_model_rounds(entry, length);
     about_windows.add(entry, doubt_about_windows(devices[i]->model, model.windowing(), length));
     SweepPoint point =
         point_of(entry, *device, deciding_version(entry.rule, model) == model.version() ? id : unrevised_id);
@@ -240,7 +254,7 @@ std::string describe(const Workload& workload, const std::vector<PreparedEntry>&
     users.insert(entry.user);
     streams += entry.count;
     unclocked += entry.rate ? 0 : entry.count;
-    rounds += entry.count * entry.rate.value_or(0);
+    rounds += entry.count * UsersRounds(entry, shot_length).rate(entry.rate.value_or(0));
   }
   std::string text =
       fmt::format("{}: {}, {}, {}, {}.", workload.name, counted(points.size(), "point"),

@@ -16,10 +16,11 @@ struct RoundBounds {
   RoundBounds(Round layers, double spacing)
       : most(layers),
         least(static_cast<Round>(std::max(1.0, std::round(static_cast<double>(layers) / spacing)))),
-        margin(static_cast<Round>(std::ceil(spacing))) {}
+        margin(static_cast<Round>(std::ceil(spacing))),
+        in_periods(static_cast<Round>(std::round(static_cast<double>(layers) / std::round(spacing)))) {}
 
-  /// People differ by one in whether they count the preparation and the readout.
-  bool allow(Round stated) const { return stated + 1 >= least && stated <= most + 1; }
+  /// A round is one layer, or else all the layers from a check's detector to its next.
+  bool confirm(Round stated) const { return stated == most || stated == in_periods; }
   /// The first and last measurements of a check may make no detector, a round may measure each check twice,
   /// and a single round's rows of detectors look like time.
   bool rule_out(Round stated) const {
@@ -32,6 +33,7 @@ struct RoundBounds {
   Round most;
   Round least;
   Round margin;
+  Round in_periods;
 };
 
 /// As in a stability experiment, or in a memory whose layers run along space.
@@ -88,6 +90,14 @@ bool has_too_few_measurements(const SimulatedDevice& device, Round stated) {
       entry.file_label, length, *entry.stated_rounds, *entry.stated_rounds);
 }
 
+std::string doubt(Round stated, std::string_view cause) {
+  return fmt::format(
+      "it gets no rates per round, since it doesn't confirm the {} rounds that you state: {}. If your number "
+      "is "
+      "right, add `trust_rounds = true`",
+      stated, cause);
+}
+
 }  // namespace
 
 std::optional<Round> steps_in_time(const SimulatedDevice& device) {
@@ -99,33 +109,35 @@ std::optional<Round> steps_in_time(const SimulatedDevice& device) {
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const SimulatedDevice& device) {
   if (!entry.stated_rounds) return std::nullopt;
   const Round stated = *entry.stated_rounds;
-  const std::string doubt =
-      fmt::format("rates per round will divide by the {} rounds that you state, but", stated);
+  const Round repeats = device.facts.measurement_repeats;
   const std::vector<Axis> times = times_of(device);
   if (times.empty()) {
     if (has_too_few_measurements(device, stated))
       refuse(entry, fmt::format("at most {} rounds by its measurements", device.facts.measurement_layers));
-    if (RoundBounds(device.model.source_length(), 1).allow(stated)) return std::nullopt;
-    return fmt::format(
-        "{} its errors suggest {}. Check that: its detectors lack the coordinates in space and time that "
-        "would settle it",
-        doubt, device.model.source_length());
+    // The model's layers are then a guess, so a circuit's measurements count for more.
+    const Round own = repeats != 0 ? repeats : device.model.source_length();
+    if (stated == own) return std::nullopt;
+    return doubt(stated,
+                 fmt::format("its {} suggest {}, and its detectors lack coordinates in space and time",
+                             repeats != 0 ? "measurements" : "errors", own));
   }
-  bool is_allowed = true;
+  bool is_confirmed = true;
   bool is_ruled_out = true;
   std::vector<std::string> counts;
   for (const Axis& time : times) {
     // The last layer comes from the data readout, which belongs to the round before.
     const RoundBounds bounds(time.values - 1, time.check_spacing.value_or(1));
-    is_allowed &= bounds.allow(stated);
+    is_confirmed &= bounds.confirm(stated);
     is_ruled_out &= time.check_spacing && bounds.rule_out(stated);
     counts.push_back(bounds.text());
   }
-  if (is_allowed) return std::nullopt;
+  if (is_confirmed) return std::nullopt;
   const std::string shown = fmt::format("{}", fmt::join(counts, " or "));
   if (is_ruled_out) refuse(entry, shown + " rounds by its detectors' coordinates");
-  return fmt::format("{} its detectors' coordinates show {}{}", doubt, shown,
-                     times.size() > 1 ? ", and only its circuit could tell which of them is time" : "");
+  if (stated == repeats) return std::nullopt;
+  return doubt(stated,
+               fmt::format("its detectors' coordinates show {}{}", shown,
+                           times.size() > 1 ? ", and only its circuit could tell which is time" : ""));
 }
 
 }  // namespace seamgrid

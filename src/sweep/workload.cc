@@ -236,6 +236,7 @@ void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table
       if (const auto label = table.find("file_label")) entry.file_label = label->text();
       nlohmann::json metadata = read_metadata(table, path);
       entry.stated_rounds = take_stated_rounds(table, metadata);
+      if (const auto trust = table.find("trust_rounds")) entry.trusts_rounds = trust->flag();
       entry.metadata = metadata.dump();
     }
   }
@@ -326,7 +327,9 @@ std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder
   if (table.find("circuit") || table.find("dem")) {
     multiply_by_files(entries, table, folder);
   } else {
-    if (const auto label = table.find("file_label")) label->fail("needs a `circuit` or a `dem`");
+    for (const char* key : {"file_label", "trust_rounds"}) {
+      if (const auto value = table.find(key)) value->fail("needs a `circuit` or a `dem`");
+    }
     multiply_by_circuits(entries, table);
   }
   if (const auto rules = table.find("rule")) {
@@ -371,6 +374,7 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "circuit",
                                          "dem",
                                          "rounds_per_shot",
+                                         "trust_rounds",
                                          "rate",
                                          "start_s",
                                          "stop_s",

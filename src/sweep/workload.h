@@ -54,10 +54,15 @@ struct StreamEntry {
   std::string file_label;  ///< A `StimFile`'s path, from the workload's folder.
   /// How many rounds a `StimFile`'s shot has, if the user says. The model's own may be other.
   std::optional<Round> stated_rounds;
+  bool trusts_rounds = false;  ///< The user vouches for those, even if the file doesn't confirm them.
+  /// Neither does, so they give no rate per round. `prepare_entries` sets it.
+  bool has_unchecked_rounds = false;
   std::string metadata = "{}";  ///< The user's, as a JSON object.
   Rule rule = kDefaultRule;
   WindowChoice windows;
-  std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
+  /// Rounds a second. Without it, as fast as the cluster accepts. A workload has it in any `stated_rounds`,
+  /// and `prepare_entries` turns it into the model's rounds, which every plan counts.
+  std::optional<double> rate;
   /// Sends a point without a clock through the nodes, which exercises them. It is off because saving rounds
   /// that can be drawn again only costs time. Turn it on to load or test a cluster. See
   /// journal/decisions/unlogged-points.md.
@@ -100,6 +105,9 @@ struct WorkloadChanges {
   std::optional<Path> folder;  ///< Where its paths start, if the file is a copy.
 };
 
+/// In the model's rounds a second. They keep the clocks' arithmetic finite.
+constexpr double kLeastClockRate = 1e-6;
+constexpr double kMostClockRate = 1e12;
 constexpr double kMaxSweepSeconds = 1e8;
 constexpr size_t kMaxSweepStreams = 20000;
 

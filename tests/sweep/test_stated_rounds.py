@@ -5,11 +5,13 @@ import re
 from pathlib import Path
 
 import pytest
+import sinter
 import stim
 
 from floquet import floquet
 from harness import seamgrid
 from noisy_circuits import MEMORIES
+from seamgrid import collect
 from seamgrid.circuits import error_model
 from sweeping import Sweep
 
@@ -57,21 +59,39 @@ def verdict(folder: Path, source: stim.Circuit | stim.DetectorErrorModel, **keys
     sweep = Sweep(folder, {key: "file", "max_shots": 1, **keys})
     done = seamgrid("sweep", sweep.workload, "--check", check=False)
     is_questioned = "that you state" in done.stderr
+    assert ("trust_rounds = true" in done.stderr) == (is_questioned and not done.returncode)
     assert is_questioned or not done.returncode, done.stderr
-    return "refused" if done.returncode else "warned" if is_questioned else "taken"
+    return "refused" if done.returncode else "withheld" if is_questioned else "taken"
 
 
 @pytest.mark.parametrize(
     ("source", "verdicts"),
     [
-        (memory(10), {10: "taken", 11: "taken", 12: "warned", 5: "warned", 13: "refused", 3: "refused"}),
-        (error_model(memory(10)), {10: "taken", 1000: "refused"}),
+        (
+            memory(10),
+            {
+                10: "taken",
+                9: "withheld",
+                11: "withheld",
+                12: "withheld",
+                5: "withheld",
+                13: "refused",
+                3: "refused",
+            },
+        ),
+        (error_model(memory(10)), {10: "taken", 11: "withheld", 1000: "refused"}),
         (memory(10).flattened(), {10: "taken", 30: "refused"}),
         (memory(1), {1: "taken", 5: "refused"}),
         (memory(10**9, "repetition_code:memory"), {10**9: "taken", 10: "refused", 2 * 10**9: "refused"}),
         (MEMORIES["erasure"](14), {14: "taken", 42: "refused"}),
-        (staggered(12), {12: "taken", 36: "taken", 6: "warned", 4: "refused", 108: "refused"}),
-        (without_coordinates(memory(10)), {10: "taken", 3: "warned", 30: "refused", 1000: "refused"}),
+        (
+            staggered(12),
+            {12: "taken", 36: "taken", 20: "withheld", 6: "withheld", 4: "refused", 108: "refused"},
+        ),
+        (
+            without_coordinates(memory(10)),
+            {10: "taken", 11: "withheld", 3: "withheld", 30: "refused", 1000: "refused"},
+        ),
     ],
     ids=["circuit", "dem", "flat", "one round", "long", "exclusive", "staggered", "no coordinates"],
 )
@@ -94,20 +114,20 @@ def test_neither_resets_nor_the_detectors_order_change_a_circuits_rounds(
     tmp_path: Path, reset: bool, order: str, label: str
 ) -> None:
     circuit = repetition(reset=reset, order=order, label=label)
-    verdicts = {30: "taken", 15: "warned", 3: "refused", 90: "refused"}
+    verdicts = {30: "taken", 15: "withheld", 3: "refused", 90: "refused"}
     assert {rounds: verdict(tmp_path, circuit, rounds_per_shot=rounds) for rounds in verdicts} == verdicts
 
 
 @pytest.mark.parametrize(
     ("source", "verdicts"),
     [
-        (error_model(repetition(reset=False)), {30: "taken", 15: "warned", 3: "refused"}),
-        (error_model(repetition(order="check")), {30: "warned", 3: "warned", 90: "refused"}),
+        (error_model(repetition(reset=False)), {30: "taken", 15: "withheld", 3: "refused"}),
+        (error_model(repetition(order="check")), {30: "withheld", 3: "withheld", 90: "refused"}),
         (
             error_model(repetition(order="check", label="{round}, {check}")),
-            {30: "warned", 3: "warned", 90: "refused"},
+            {30: "withheld", 3: "withheld", 90: "refused"},
         ),
-        (repetition(reset=False, label="{round}"), {30: "taken", 15: "warned"}),
+        (repetition(reset=False, label="{round}"), {30: "taken", 15: "withheld"}),
     ],
     ids=["dem", "dem by check", "and time first", "only time"],
 )
@@ -137,3 +157,45 @@ def test_no_true_count_is_refused_without_coordinates(
     tmp_path: Path, circuit: stim.Circuit, rounds: int
 ) -> None:
     assert verdict(tmp_path, circuit, rounds_per_shot=rounds) != "refused"
+
+
+@pytest.mark.parametrize(
+    ("source", "rounds"),
+    [
+        (memory(10), 11),
+        (error_model(repetition(order="check")), 3),
+        (error_model(repetition(order="check", label="{round}, {check}")), 3),
+    ],
+    ids=["one too many", "dem by check", "and time first"],
+)
+def test_unconfirmed_rounds_give_no_rate_per_round_until_the_user_insists(
+    tmp_path: Path, source: stim.Circuit | stim.DetectorErrorModel, rounds: int
+) -> None:
+    source.to_file(tmp_path / "file")
+    key = "circuit" if isinstance(source, stim.Circuit) else "dem"
+    entry = {key: "file", "rounds_per_shot": rounds, "max_errors": 5}
+    sweep = Sweep(tmp_path, entry)
+    (point,) = sweep.run(None, "--plots=false")["points"]
+    assert (point["per_round"], point["per_round_low"], point["per_round_high"]) == (None, None, None)
+    assert point["per_shot"] > 0
+    (row,) = sweep.stats()
+    assert (row.json_metadata["rounds"], row.json_metadata["unchecked_rounds"]) == (None, rounds)
+
+    points = Sweep(tmp_path, {**entry, "trust_rounds": True}).run(None, "--plots=false")["points"]
+    (trusted,) = (each for each in points if each["rounds"] == rounds)
+    assert trusted["per_round"] == pytest.approx(trusted["per_shot"] / rounds, rel=0.5)
+
+
+def test_insisting_lifts_no_refusal(tmp_path: Path) -> None:
+    verdicts = {10: "taken", 11: "taken", 30: "refused"}
+    assert {
+        n: verdict(tmp_path, memory(10), rounds_per_shot=n, trust_rounds=True) for n in verdicts
+    } == verdicts
+
+
+@pytest.mark.parametrize(("trusts", "rounds"), [(False, None), (True, 11)])
+def test_tasks_can_insist_too(tmp_path: Path, trusts: bool, rounds: int | None) -> None:
+    task = sinter.Task(circuit=memory(10), json_metadata={"rounds": 11})
+    collect(task, max_shots=10, out=tmp_path, trust_rounds=trusts)
+    (row,) = sinter.read_stats_from_csv_files(tmp_path / "stats.csv")
+    assert row.json_metadata["rounds"] == rounds

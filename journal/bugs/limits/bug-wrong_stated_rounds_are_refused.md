@@ -15,9 +15,9 @@ A circuit that takes fresh qubits for each round is exempt, since it may measure
 
 **Cost.** One more walk over a circuit's instructions, when its model is built.
 
-## Why the rest can't be fixed
+## Why the rest can't be refused
 
-In each case, one user is right and another wrong with the same file and the same number. The script stays in `tests/bugs/open` for the first.
+In each case, one user is right and another wrong with the same file and the same number. So their [rates per round are withheld](../../decisions/stated-rounds.md#a-warning-was-not-enough).
 
 | Case | Who is right |
 |---|---|

@@ -14,8 +14,8 @@
 
 Accepting a number that fits any coordinate was the first idea. It would take d for the rounds of every surface code.
 
-**What remains.** A flat error model that is listed by check is the very text of a conventional one with space and time swapped. Its boundaries don't settle that, since a memory swapped so is a stability experiment. So both readings get a warning, and neither is refused
-(`tests/bugs/open/a_flat_model_that_is_listed_by_check_keeps_its_rounds.py`). Time is thought to be possibly first only if the boundaries lie at the ends of the other reading, or every conventional memory would get that warning. One in no order at all is judged by its layers, and never refused.
+**What remains.** A flat error model that is listed by check is the very text of a conventional one with space and time swapped. Its boundaries don't settle that, since a memory swapped so is a stability experiment. So both readings get a warning, and neither is refused, but
+[neither gets rates per round](../../decisions/stated-rounds.md#a-warning-was-not-enough). Time is thought to be possibly first only if the boundaries lie at the ends of the other reading, or every conventional memory would get that warning. One in no order at all is judged by its layers, and never refused.
 
 **Tests.** The last two of `test_stated_rounds.py`.
 

@@ -109,10 +109,12 @@ Round LedRun::backlog_by_cursors(size_t fed_streams) const {
     const StreamSighting stream = seen != counts_.streams.end() ? seen->second : StreamSighting();
     const PointProgress& point = counts_.progress.points[planned_->places[index].point];
     Sums& sums = by_point[planned_->places[index].point];
-    sums.due +=
-        std::max(stream.round, stream.cursor.done ? 0 : planned_->rounds_due(index, age, point.errors));
-    sums.read += stream.round;
-    sums.counted = point.shots * planned_->streams[index].plan.shot_length;
+    const StreamPlan& plan = planned_->streams[index].plan;
+    const UsersRounds users = plan.users_rounds();
+    sums.due += users(
+        std::max(stream.round, stream.cursor.done ? 0 : planned_->rounds_due(index, age, point.errors)));
+    sums.read += users(stream.round);
+    sums.counted = users(point.shots * plan.shot_length);
     unfinished += stream.cursor.done ? 0 : 1;
   }
   Round backlog = 0;

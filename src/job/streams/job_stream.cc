@@ -442,7 +442,7 @@ void JobStream::note(Time now, const Offers& offers) {
   const double checking = reader_->cpu_seconds();
   const std::vector<std::pair<Duration, Round>> lags = checker_->take_recent_lags();
   const Round delivered = checker_->deliveries().delivered;
-  pace_.backlog = offers.due - std::min(offers.due, delivered);
+  pace_.backlog = plan_.users_rounds()(offers.due - std::min(offers.due, delivered));
   for (const auto& [lag, rounds] : lags) pace_.lag = std::max(pace_.lag, lag);
   const std::lock_guard lock(mutex_);
   figures_.checking_cpu_seconds += checking - std::exchange(checking_cpu_seconds_, checking);

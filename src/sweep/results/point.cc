@@ -27,7 +27,8 @@ nlohmann::json metadata_of(const StreamEntry& entry, const DeviceName& device, u
   } else {
     for (const char* key : {"d", "modules", "rounds", "p_bulk", "p_seam", "basis"}) metadata[key] = nullptr;
     // The model's rounds are only layers of detectors, so nobody but the user knows the circuit's.
-    if (entry.stated_rounds) metadata["rounds"] = *entry.stated_rounds;
+    if (entry.stated_rounds)
+      metadata[entry.has_unchecked_rounds ? "unchecked_rounds" : "rounds"] = *entry.stated_rounds;
     metadata["file"] = nlohmann::json::parse(
         nlohmann::json(entry.file_label).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     // The hash is of the folded noise, which shots of any length share.

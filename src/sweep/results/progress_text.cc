@@ -31,7 +31,8 @@ ProgressText::ProgressText(const std::vector<NamedPlan>& plans, std::optional<do
 std::string ProgressText::operator()(const RunProgress& progress) {
   Offers offers;
   Deliveries now;
-  for (const StreamState& stream : progress.streams) {
+  for (size_t i = 0; i < plans_.size(); ++i) {
+    const StreamState stream = progress.streams[i].in(plans_[i].plan.users_rounds());
     offers += stream.offers;
     now += stream.deliveries;
   }

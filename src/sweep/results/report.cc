@@ -14,11 +14,12 @@ double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
 
 /// Some streams together.
 struct Totals {
-  void add(const StreamOutcome& stream) {
+  void add(const StreamOutcome& stream, const UsersRounds& users) {
+    const StreamState shown = stream.in(users);
     ++streams;
-    offers += stream.offers;
-    deliveries += stream.deliveries;
-    missing += stream.missing();
+    offers += shown.offers;
+    deliveries += shown.deliveries;
+    missing += users(stream.missing());
     streams_compared += stream.deliveries.compared_with_reference > 0;
     delays.lag.add(stream.delays.lag);
     delays.age.add(stream.delays.age);
@@ -56,26 +57,28 @@ struct Totals {
   Duration worst_lag_p99{};
 };
 
-Json late_json(const LateRounds& late) {
+Json late_json(const LateRounds& late, const UsersRounds& users) {
   Json json = Json::array();
   for (const auto& [first, end, rounds] : late.spells())
-    json.push_back({to_seconds(first * LateRounds::kTick), to_seconds(end * LateRounds::kTick), rounds});
+    json.push_back(
+        {to_seconds(first * LateRounds::kTick), to_seconds(end * LateRounds::kTick), users(rounds)});
   return json;
 }
 
 Json stream_json(const NamedPlan& named, const StreamOutcome& stream) {
   const auto* circuit = std::get_if<ModularCircuit>(&named.plan.entry.source);
+  const UsersRounds users = named.plan.users_rounds();
   return {{"user", named.name.user},
           {"name", named.name.name},
           {"strong_id", named.strong_id},
           {"d", circuit != nullptr ? Json(circuit->distance) : Json()},
-          {"rate", named.plan.entry.rate ? Json(*named.plan.entry.rate) : Json()},
-          {"due", stream.offers.due},
-          {"delivered", stream.deliveries.delivered},
-          {"refused", stream.offers.refused},
+          {"rate", named.plan.entry.rate ? Json(users.rate(*named.plan.entry.rate)) : Json()},
+          {"due", users(stream.offers.due)},
+          {"delivered", users(stream.deliveries.delivered)},
+          {"refused", users(stream.offers.refused)},
           {"defects", stream.deliveries.defects},
           {"lag_ms", quantiles(stream.delays.lag)},
-          {"late", late_json(stream.delays.late)}};
+          {"late", late_json(stream.delays.late, users)}};
 }
 
 Json timeline_json(const Timeline& timeline) {
@@ -169,8 +172,8 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
   Json failures = Json::array();
   for (size_t i = 0; i < plans.size(); ++i) {
     const StreamOutcome& stream = outcome.streams[i];
-    all.add(stream);
-    users[plans[i].name.user].add(stream);
+    all.add(stream, plans[i].plan.users_rounds());
+    users[plans[i].name.user].add(stream, plans[i].plan.users_rounds());
     streams.push_back(stream_json(plans[i], stream));
     if (!stream.failure.empty()) failures.push_back(plans[i].name.name + ": " + stream.failure);
   }

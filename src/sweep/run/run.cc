@@ -110,7 +110,7 @@ class Run {
     outcome_.clocked_seconds = to_seconds(stop - start_);
     for (StreamRun& stream : streams_) {
       stream.stop_clock(stop);
-      outcome_.delivered_by_stop += stream.deliveries().delivered;
+      outcome_.delivered_by_stop += stream.plan().users_rounds()(stream.deliveries().delivered);
     }
     draining_ = true;
     deleting_ = false;
@@ -182,9 +182,10 @@ class Run {
     Timeline::Sample counts{.seconds = to_seconds(now - start_)};
     for (size_t i = 0; i < streams_.size(); ++i) {
       StreamRun& stream = streams_[i];
-      counts.due += stream.offers().due;
-      counts.refused += stream.offers().refused;
-      counts.delivered += stream.deliveries().delivered;
+      const UsersRounds users = stream.plan().users_rounds();
+      counts.due += users(stream.offers().due);
+      counts.refused += users(stream.offers().refused);
+      counts.delivered += users(stream.deliveries().delivered);
       for (const auto& [lag, rounds] : stream.checker().take_recent_lags()) {
         outcome_.timeline.add_lag(lag, rounds);
         recent_lags_.add(lag, rounds);

@@ -20,6 +20,15 @@ struct StreamState {
   std::vector<Position> failed_shots;
 
   StreamCount count() const { return {deliveries.tally, failed_shots}; }
+  /// A copy to show, with its counts of rounds in the user's.
+  StreamState in(const UsersRounds& users) const {
+    StreamState shown{offers, deliveries, on_cluster};
+    for (Round* rounds :
+         {&shown.offers.due, &shown.offers.acknowledged, &shown.offers.refused, &shown.deliveries.delivered,
+          &shown.deliveries.wrong, &shown.deliveries.compared_with_reference})
+      *rounds = users(*rounds);
+    return shown;
+  }
 };
 
 struct StreamOutcome : StreamState {
@@ -33,11 +42,11 @@ struct StreamOutcome : StreamState {
 
 struct RunOutcome {
   std::vector<StreamOutcome> streams;  ///< As in the plans.
-  Timeline timeline;
-  LagSpikes spikes;           ///< Of the streams with a clock, while it ran.
-  Histogram lag_after_stop;   ///< Of the corrections that the timeline ends before.
-  Histogram making_delays;    ///< See `Feeder`.
-  double started_unix_s = 0;  ///< When the clocks did, by the wall clock.
+  Timeline timeline;                   ///< In the user's rounds, as `delivered_by_stop` is.
+  LagSpikes spikes;                    ///< Of the streams with a clock, while it ran.
+  Histogram lag_after_stop;            ///< Of the corrections that the timeline ends before.
+  Histogram making_delays;             ///< See `Feeder`.
+  double started_unix_s = 0;           ///< When the clocks did, by the wall clock.
   double clocked_seconds = 0;
   double drain_seconds = 0;  ///< From the stop of the clock to the last correction.
   Round delivered_by_stop = 0;

@@ -8,6 +8,7 @@
 #include "noise/simulated_device.h"
 #include "sweep/check/shot_gaps.h"
 #include "sweep/run/round_clock.h"
+#include "sweep/run/users_rounds.h"
 
 namespace seamgrid {
 
@@ -96,6 +97,8 @@ struct StreamPlan {
     return static_cast<Round>(
         ratio ? std::min(*ratio * static_cast<double>(read - read % shot_length), kNoBound) : kNoBound);
   }
+
+  UsersRounds users_rounds() const { return {entry, shot_length}; }
 
   /// Nothing for a stream without a rate.
   std::optional<RoundClock> clock(Time run_start) const {
