@@ -147,7 +147,7 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
-  if (prior.count() != 0) return ClusterVersion::k5;
+  if (prior.count() != 0) return ClusterVersion::k6;
   const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
   if (std::ranges::any_of(entries, is_split)) return ClusterVersion::k5;
   if (failures.per_point != 0) return ClusterVersion::k4;
