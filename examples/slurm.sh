@@ -37,6 +37,12 @@ write_cluster_file() {
   mv "$shared/founders.new" "$shared/founders"
 }
 
+# One or two nodes found a cluster only on an order.
+wait_for_cluster() {
+  ((${#ids[@]} > 2)) || seamgrid init --timeout_s 120 || true
+  seamgrid status --all --wait_s 120 >"$shared/status"
+}
+
 start_over() {
   echo "$1, so the allocation must start again" >&2 || true
   [ "$restarts" -ge 3 ] || scontrol requeue "$SLURM_JOB_ID"
@@ -132,7 +138,7 @@ trap 'scancel --signal=TERM "$SLURM_JOB_ID"; kill $life; wait' EXIT
 
 # A new cluster waits for all its nodes, so the machines that have failed are left out of another.
 waits=0
-until seamgrid status --all --wait_s 120 >"$shared/status"; do
+until wait_for_cluster; do
   mapfile -t ids < <(awk '/^[0-9]/ && ($2 !~ /unreachable|stopped|failing/ || /every node of a new cluster/) { print $1 }' "$shared/status")
   cat "$shared/status"
   if ((++waits == 5)); then

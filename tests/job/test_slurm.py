@@ -91,6 +91,11 @@ def test_a_cluster_in_a_slurm_allocation(allocation: Allocation, tmp_path: Path)
     assert gone.returncode == 1
 
 
+def test_an_allocation_of_one_machine(allocation: Allocation) -> None:
+    assert allocation.start(1).wait(900) == 0
+    assert allocation.shots() == [100, 3000]
+
+
 def shots_by_run(results: Path) -> list[int]:
     """Of the only point."""
     (own,) = json.loads((results / "tallies.json").read_text())["own"].values()
