@@ -81,6 +81,30 @@ With [few faults sought](few-faults.md), new estimates overlapped 23 of those sa
 The means are within 9%, and the third is 2.3 standard errors low. But the lowest estimates of the second and third rows, each said to be good to 5%, were 22% and 17% low. The likely cause, which no run isolates,
 is that a point stops early when it hasn't yet had one of its rare high runs.
 
+## The same check under method 2
+
+Those comparisons predate `kSplitMethod` 2 and the upper end's allowance for skew. So `bench/splitting.py repeats` ran at c5f07634, with a fresh count for each point and a fresh seed for each estimate. Each estimate asked for 5%.
+
+| `--point` | Errors counted | Per shot | Estimates | Their mean, beside the count | Their range, as shares of it | Their spread | Intervals below, and above, the count |
+|---|---|---|---|---|---|---|---|
+| 11: d=5, X basis, 10% seam | 4,445 | 1.092e-5 | 100 | -1.0% | 0.87 to 1.09 | 5.0% | 0, 0 |
+| 22: d=15, 4% seam | 1,600 | 1.774e-5 | 40 | +1.0% | 0.89 to 1.12 | 5.3% | 0, 2 |
+| 2: d=3, X basis | 400 | 4.38e-7 | 28 | -4.1% | 0.83 to 1.04 | 5.5% | 2, 0 |
+| 3: d=3, X basis, `plain` | 400 | 2.08e-8 | 40 | -4.6% | 0.88 to 1.07 | 5.2% | 0, 0 |
+| 15: d=7, three modules | 400 | 1.15e-4 | 3 | +4.4% | 0.97 to 1.11 | | 0, 1 |
+| 21: d=13, 0.3% | 400 | 4.21e-5 | 3 | +4.2% | 1.00 to 1.09 | | 0, 0 |
+| 0: d=3 | 400 | 4.62e-5 | 3 | +2.6% | 0.99 to 1.06 | | 0, 0 |
+| 4: d=3, four modules | 400 | 9.32e-7 | 3 | +2.3% | 1.01 to 1.04 | | 0, 0 |
+| 5: the same, X basis, `accurate` | 400 | 3.15e-7 | 3 | -1.5% | 0.96 to 1.02 | | 0, 0 |
+
+Every mean is within one standard error of its count, and the spreads are what the estimates claim. 218 of 223 intervals hold the count itself, which has an error of its own. So nothing was changed.
+
+The first two rows are the points that were 22% and 17% low. Their earlier counts were 8% and 6% above these longer ones, and against these, those two estimates were 16% and 13% low. They were also the lowest of 13 and of 8.
+
+**A wrong guess:** that points 2 and 3 scatter too much. Their first three estimates each had a spread of 12%, so we ran more until the time was up. The rows include those three.
+
+The other 14 points, with d=7 under `accurate`, and lattice surgery weren't repeated, for want of CPU time.
+
 ## In a job
 
 A lease of shots lasts 5 s, and a run may last an hour. So at each visit the lead names all runs that a generator holds, and the generator drops those that it hasn't heard of for 5 s. That needs no message

@@ -20,6 +20,6 @@ Its runs now take all that the real `CoreBudget` lets them, within the same boun
 | `SplitWorkers` setting the budget | `test_a_generator_keeps_to_a_users_cores`, at 8 times a limit of 0.02 cores. Its case of 0.1 cores passed, since a busy host gave splitting under 0.2 anyway. That is why the smaller case was added. |
 
 The script in `tests/bugs/replaced` has 770 rounds where its first form had 1,000, which are now refused. It was later seen to fail without the fix. We made the dealer give out a run only while the machine had a free core, as it once did.
-Bob's job then had no estimate after 40 s. The control passed on that build, and the script passes on the real one. Each is one run, on four busy cores.
+Bob's job then had no estimate after 40 s. The control passed on that build, and the script passes on the real one. It also fails so on 0.3.0, which predates the fix. Each is one run, on four busy cores.
 
 **Cost:** Slowed runs keep their memory, so a machine may hold more runs than it has cores. A share that a user's counting can't use isn't given to splitting.

@@ -12,4 +12,9 @@
 
 **Test:** the script of this name. Without the fix it took 35 more shots.
 
+That was checked again for the second circuit, once chances for noiseless results were refused too, and the script's data readout had to be given 0. Without this fix the script fails, since that other refusal comes in its place.
+Without both, it takes 35 more shots and says nothing. The control passes without this fix.
+
+The first circuit ignores no probability. Resumed from 0.3.0, its 35 new shots get the same 294 edges as in a fresh stream and as in 0.3.0. Giving the circuit's own 0.2 for the check with two flips gives other edges. So the change of circuit hid no bug.
+
 **Cost.** A shot that was under way must be sealed, and the rest go to a new stream. It isn't on a round's path.
