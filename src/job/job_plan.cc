@@ -147,6 +147,7 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
+  if (!dealt_points.empty()) return ClusterVersion::k6;
   if (prior.count() != 0) return ClusterVersion::k6;
   const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
   if (std::ranges::any_of(entries, is_split)) return ClusterVersion::k5;
@@ -305,6 +306,7 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
   Tallies with_streams = earlier;
   streams = plan_streams(logged, {identity}, plan.seconds, with_streams,
                          plan.has_joint_rules() ? divide_max_shots : divide_highest_max_shots);
+  deal_unlogged_shots(plan.dealt_points, identity, streams, with_streams);
   for (size_t i = 0; i < streams.size(); ++i) {
     StreamName& name = streams[i].name;
     name = {name.user.empty() ? owner : name.user, fmt::format("job-{}-{}-{}", job.id, number, i)};

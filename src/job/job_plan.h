@@ -67,7 +67,10 @@ struct JobPlan {
   FailureSaving failures;     ///< Of its unlogged points.
   uint32_t split_method = 1;  ///< That its points' ids stand for. See `kSplitMethod`.
   PriorRuns prior;            ///< The same in each run of a job.
-  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures, split_method, prior)
+  /// See `points_to_deal`. Empty while some node is of 0.4.0 or earlier, which would draw other noise.
+  std::vector<std::string> dealt_points;
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices, sizes, failures, split_method,
+            dealt_points, prior)
 
   /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
   /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark

@@ -143,6 +143,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   for (const SimulatedDevice* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
+  if (before.catalog.version >= ClusterVersion::k6) plan.dealt_points = points_to_deal(paths.logged);
   plan.failures = failures;
   plan.check_failures();
   run.keeps_devices = failures.per_point != 0;

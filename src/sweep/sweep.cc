@@ -217,7 +217,7 @@ bool run_sweep(const SweepOptions& options) {
   const OpenRun open_run{run, kGeneratorVersion, options.failures};
   UnloggedCount unlogged(paths.unlogged, open_run, recorder);
   std::vector<NamedPlan> plans = plan_streams(paths.logged, open_run, workload.seconds, tallies);
-  deal_unlogged_shots(paths.logged, run, plans, tallies);
+  deal_unlogged_shots(points_to_deal(paths.logged), run, plans, tallies);
   recorder.save();
 
   ProgressText progress_text(plans, workload.seconds);

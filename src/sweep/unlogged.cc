@@ -31,6 +31,12 @@ std::string progress_text(const SplitProgress& progress) {
 
 bool is_split(const PreparedEntry& prepared) { return prepared.entry.estimator == Estimator::kSplitting; }
 
+/// Whether each stream of its point draws noise of its own.
+bool has_own_noise(const PreparedEntry& prepared) {
+  return prepared.entry.logged || prepared.entry.rate || prepared.shot_length == kEndless ||
+         work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
+}
+
 /// Leaves a stream only its share of the rule that lasts longest. Whichever rule ends the point, only its
 /// last stream then has more or fewer shots, and their noise has no holes.
 void pass_on_other_rules(StreamPlan& from, StreamPlan& to) {
@@ -49,9 +55,7 @@ void pass_on_other_rules(StreamPlan& from, StreamPlan& to) {
 
 bool needs_log(const PreparedEntry& prepared) {
   const StreamEntry& entry = prepared.entry;
-  return entry.logged || entry.rate || entry.start_s != 0 || entry.stop_s || entry.consumer_stall ||
-         prepared.shot_length == kEndless ||
-         work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
+  return has_own_noise(prepared) || entry.start_s != 0 || entry.stop_s || entry.consumer_stall;
 }
 
 bool suits_no_stream(const StreamEntry& entry) {
@@ -95,23 +99,34 @@ ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
           entry.compare_with};
 }
 
-void deal_unlogged_shots(const std::vector<PreparedEntry>& logged, const RunIdentity& run,
+std::vector<std::string> points_to_deal(const std::vector<PreparedEntry>& logged) {
+  std::map<std::string, size_t> streams;
+  for (const PreparedEntry& each : logged) streams[each.point.strong_id] += each.entry.count;
+  for (const PreparedEntry& each : logged) {
+    if (has_own_noise(each)) streams.erase(each.point.strong_id);
+  }
+  std::vector<std::string> points;
+  for (const auto& [strong_id, count] : streams) {
+    if (count > 1) points.push_back(strong_id);
+  }
+  return points;
+}
+
+void deal_unlogged_shots(const std::vector<std::string>& points, const RunIdentity& run,
                          std::vector<NamedPlan>& plans, Tallies& tallies) {
   constexpr Round kUnbounded = Round{1} << 62;  // Streams after such a one keep their own noise.
   std::map<std::string, Round> dealt;
-  for (const PreparedEntry& entry : logged) {
-    if (needs_log(entry)) dealt[entry.point.strong_id] = kUnbounded;
-  }
+  for (const std::string& strong_id : points) dealt[strong_id] = 0;
   std::map<std::string, StreamPlan*> previous;
   for (auto& [name, plan, strong_id] : plans) {
-    if (dealt[strong_id] == kUnbounded || !plan.entry.stop_rules.max_shots) continue;
+    if (!dealt.contains(strong_id) || !plan.entry.stop_rules.max_shots) continue;
     if (StreamPlan* const before = std::exchange(previous[strong_id], &plan))
       pass_on_other_rules(*before, plan);
   }
   const std::span streams = std::span(tallies.open_streams).last(plans.size());
   for (size_t i = 0; i < plans.size(); ++i) {
     auto& [name, plan, strong_id] = plans[i];
-    Round& first = dealt[strong_id];
+    Round& first = dealt.try_emplace(strong_id, kUnbounded).first->second;
     if (first >= kUnbounded) continue;
     streams[i].place = first == 0 ? 0 : RunIdentity::kWithinFirstPlace + first;
     plan.key = run.noise_key(strong_id, streams[i].place);

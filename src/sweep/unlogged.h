@@ -27,9 +27,12 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
 
 /// The shots of an unlogged entry's point.
 ShotSource shots_of(const PreparedEntry& entry, const RunIdentity& run);
-/// Deals those same shots to the streams of points that are logged only because the sweep has a cluster.
-/// `plans` and the last open streams of `tallies` are what `plan_streams` has just made of `logged`.
-void deal_unlogged_shots(const std::vector<PreparedEntry>& logged, const RunIdentity& run,
+/// The points that would be unlogged but for a cluster, or for when their streams start, stop or stall. They
+/// keep the shots that they would then have. A point with one stream has those anyway, and is left out.
+std::vector<std::string> points_to_deal(const std::vector<PreparedEntry>& logged);
+/// Deals those shots to the streams of `points`. `plans` and the last open streams of `tallies` are what
+/// `plan_streams` has just made.
+void deal_unlogged_shots(const std::vector<std::string>& points, const RunIdentity& run,
                          std::vector<NamedPlan>& plans, Tallies& tallies);
 
 /// What the entries ask for, in a few lines. The unlogged ones are counted `where`.

@@ -35,6 +35,15 @@ def job_streams(cluster: Cluster, job: Job) -> list[str]:
     return [stream["name"] for stream in cluster.status()["streams"] if job.id in stream["name"]]
 
 
+def test_a_late_start_changes_no_count(shared: Cluster, tmp_path: Path) -> None:
+    def workload(name: str, **late: object) -> Sweep:
+        stream = {**SMALL, "max_shots": 9001, "count": 2}
+        return Sweep(tmp_path / name, stream, {**stream, **late}, seed=3)
+
+    job = Job(shared, workload("job", start_s=1))
+    assert counts(job.finish()) == counts(workload("unlogged").run(None))
+
+
 def test_a_job_counts_what_a_sweep_counts_and_can_be_extended(shared: Cluster, tmp_path: Path) -> None:
     def workload(name: str, shots: int, errors: int) -> Sweep:
         clocked = {**SMALL, "count": 3, "rate": 5000, "max_shots": shots, "gaps": True}

@@ -104,9 +104,12 @@ def test_the_rate_per_round_of_unequal_observables(tmp_path: Path, cluster_file:
     assert bins(sweep.stats()[0]) == {f"L{i}": count for i, count in enumerate(point["observable_errors"])}
 
 
-def test_a_seed_repeats_a_point_whatever_its_streams_speeds(tmp_path: Path, cluster_file: Path) -> None:
+@pytest.mark.parametrize("keys", [{}, {"logged": True}], ids=["dealt noise", "own noise"])
+def test_a_seed_repeats_a_point_whatever_its_streams_speeds(
+    tmp_path: Path, cluster_file: Path, keys: dict[str, object]
+) -> None:
     def errors(name: str, **slow: object) -> int:
-        stream = {**SMALL, "max_shots": 9001, "count": 2, "logged": True}
+        stream = {**SMALL, "max_shots": 9001, "count": 2, **keys}
         sweep = Sweep(tmp_path / name, stream, {**stream, **slow}, seed=3)
         (point,) = sweep.run(None, "--cluster", cluster_file)["points"]
         assert point["shots"] == 9001
