@@ -78,7 +78,7 @@ def test_files_are_told_apart_by_their_folder_and_their_noise(tmp_path: Path, cl
         (tmp_path / folder).mkdir(exist_ok=True)
         (tmp_path / folder / "m.dem").write_text(f"error(0.01) D0 L0\nerror({chance}) L0\n")
 
-    sweep = Sweep(tmp_path, {"dem": "*/m.dem", "max_shots": 4000, "rounds_per_shot": 7})
+    sweep = Sweep(tmp_path, {"dem": "*/m.dem", "max_shots": 4000, "rounds_per_shot": 7, "trust_rounds": True})
     write("a", 0.1)
     write("b", 0.1)
     sweep.run(None, "--cluster", cluster_file)
@@ -97,7 +97,8 @@ def test_the_rate_per_round_of_unequal_observables(tmp_path: Path, cluster_file:
     (tmp_path / "m.dem").write_text(
         "error(0.01) D0\n" + 10 * "error(0.06) L0\nerror(0.03) L2\nerror(0.002) L1\n"
     )
-    sweep = Sweep(tmp_path, {"dem": "m.dem", "rounds_per_shot": 10, "max_shots": 100000, "count": 2}, seed=1)
+    entry = {"dem": "m.dem", "rounds_per_shot": 10, "trust_rounds": True, "max_shots": 100000, "count": 2}
+    sweep = Sweep(tmp_path, entry, seed=1)
     (point,) = sweep.run(None, "--cluster", cluster_file)["points"]
     assert point["per_shot"] > 0.5
     assert (point["flag"], point["per_round"]) == ("", pytest.approx(1 - 0.94 * 0.97 * 0.998, rel=0.03))
