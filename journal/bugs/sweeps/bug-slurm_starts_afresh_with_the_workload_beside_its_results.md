@@ -6,8 +6,6 @@
 
 **Cause:** The script moved the whole directory aside.
 
-**Fix:** It moves only the files that a fetch writes, and `run.json` last, so an interrupted move goes on.
+**Fix:** At first it moved only the files that a fetch writes. Now it moves none, since [the next job goes on from them](../../decisions/slurm.md).
 
-**Test:** `tests/job/test_slurm.py`: `test_slurm_starts_afresh_among_the_users_files`.
-
-**Cost:** The first try's copy of the workload stays where it was.
+**Test:** `tests/job/test_slurm.py`: `test_slurm_starts_again_among_the_users_files`.
