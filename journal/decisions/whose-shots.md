@@ -52,7 +52,7 @@ would stay for good. Where a repair gets no lease, the file is replaced and the 
 ## Wrong guesses
 
 - *"Shots without a label are others'."* `sinter combine --strip_custom_counts` makes ours look like that, and they would be doubled. So would a row that a crash cut just before its last field,
-  which is still a valid row. Such shots now count only while our labels are in the file, and a test cuts an appended row at every byte.
+  which is still a valid row. Such shots no longer count, and a test cuts an appended row at every byte.
 - *"Write the tallies first, as always."* For the migration that is wrong: after a crash, the old rows would look stripped. It labels the rows first, and does no harm a second time.
 - *"Our reader takes what sinter's does."* Of 30,000 rows with random damage, it kept 44 that sinter refused, such as `-NaN` and a byte order mark in the metadata. Now it keeps none.
   It sets aside 1% that sinter would read, such as numbers padded with tabs, or a line break inside a field.
@@ -64,15 +64,12 @@ Nothing says which of their runs counted what, so a point's own shots go under t
 A larger row that 843e18f would have taken for a sum may as well have replaced ours, so it is set aside. `tallies.json` goes to version 3, since an earlier release would take the labels off.
 
 A bare file of an earlier release can't be told from a copy. `analyze` used to add it unless it matched some earlier count, and now refuses it beside any other source of its point. That costs
-its owner one `sinter combine`, where the other mistake cost a wrong interval. Only rows of sinter's own tasks are still compared by their counts and seconds.
+its owner one `sinter combine`, where the other mistake cost a wrong interval. Rows of sinter's own tasks were still compared by their counts and seconds, and are now [refused alike](../bugs/results/bug-a_shared_row_counts_once.md).
 
 ## What no label can show
 
-A stripped or earlier copy of a sweep's rows may be appended beside its labelled ones. It is set aside if it has the shots, errors, discards and seconds of one run, or of all up to one
-(`Out.ABareCopyOfACountOfItsOwnIsSetAside`). That covers a copy of the sweep's own rows from between two runs. An independent bare row that agrees in all four is set aside too, with the warning.
+A stripped or earlier copy of a sweep's rows may be appended beside its labelled ones. 0.4.0 set it aside if it had the shots, errors, discards and seconds of one run, of all up to one, or of a save of the latest, alone or summed with others' rows.
+For that the tallies kept those four numbers for about a hundred saves, or 3 KB for each point.
 
-The tallies also keep those four numbers for each save of a point's latest run, about a hundred in a night. So a copy from the middle of it is set aside too, and so is any such count summed with others' rows that the file has
-(`Out.ABareCopyFromMidRunIsSetAsideThoughOthersRowsAreInIt`). That costs about 3 KB for each point. Keeping every run's would add as much each night, to a file that is written every few seconds.
-
-A copy from the middle of an older run, or one that was combined with shots that the file lacks, still counts as others' shots, as it does in sinter (`tests/bugs/open/a_bare_row_with_unseen_shots_counts_ours_once.py`). No rule can end that:
-any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. Refusing those [was tried](../bugs/results/bug-a_bare_row_with_unseen_shots_counts_ours_once.md), and drops rows that earlier releases wrote.
+A copy from the middle of an older run, or one that was combined with shots that the file lacked, still counted as others' shots. No such rule can end that:
+any bare row with at least our shots and errors is the sum of ours and some possible row, and is also a possible independent row. So [bare rows no longer count](../bugs/results/bug-a_bare_row_with_unseen_shots_counts_ours_once.md), and the comparison is gone.

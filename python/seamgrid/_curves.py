@@ -8,15 +8,15 @@ from dataclasses import dataclass, replace
 from itertools import pairwise, product
 from pathlib import PurePosixPath
 
-from seamgrid._history import MATCHING_RELEASE
-from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of, version_of
+from seamgrid._points import UNCHECKED_ROUNDS, Point, grouped, is_numeric, sort_key, values_of, version_of
 
+ROUNDS_KEYS = ("rounds", UNCHECKED_ROUNDS)
 # These tell the curves of one panel apart.
-_CURVE_KEYS = ("d", "rounds", "core", "buffer")
+_CURVE_KEYS = ("d", *ROUNDS_KEYS, "core", "buffer")
 # A sweep may add these to the metadata that another program has for the same circuit.
 _SWEEPS_OWN_KEYS = (*_CURVE_KEYS[1:], "decoder_dem", "postselected")
 _SIZE_KEYS = "[qn]|.*(qubit|gate|detector)(s|_count)"
-_LENGTH_KEYS = "r|(n_?|num_)?(rounds|cycles)"
+_LENGTH_KEYS = "r|(n_?|num_|unchecked_)?(rounds|cycles)"
 
 # Gives the words for a point's setting. It has several if it lies on several curves.
 Namer = Callable[[Point], list[str]]
@@ -111,7 +111,7 @@ def _namer(points: Sequence[Point], key: str, leader: str) -> Namer:
         wordings.append(by_ratio)
     # Any two values rise or fall together, so with two only its name shows that a key follows.
     may_span = len(values_of(points, leader)) > 2 or (leader == "d" and re.fullmatch(_SIZE_KEYS, key))
-    if key != "rounds" and may_span and _follows(points, key, leader):
+    if key not in ROUNDS_KEYS and may_span and _follows(points, key, leader):
         span = _span(points, key, leader)
         wordings.append(lambda _: span)
     choices = [{wording(point) for point in points} for wording in wordings]
@@ -166,21 +166,23 @@ def _follow_the_distance(lengths: list[tuple[float, int]]) -> bool:
     )
 
 
-def _mixed_lengths(points: Sequence[Point]) -> str:
-    """The lengths of the files that state no rounds, unless they have one, or a multiple of the distance."""
-    files = [point for point in points if point.rounds is None and point.evidence and point.layers]
-    has_distances = is_numeric(files, "d") and all(d > 0 for d in values_of(files, "d"))
-    distances = [point.metadata["d"] if has_distances else 1 for point in files]
+def _measured_lengths(files: Sequence[Point]) -> dict[str, list[int]]:
+    """Each file's length, by each unit in which runs have measured them all."""
     repeats = [point.history.repeats for point in files]
+    steps = [point.history.steps for point in files]
     # A circuit that takes fresh qubits for each round measures each once, however long it is.
     known = {"rounds of measurements": repeats} if all(repeats) and set(repeats) != {1} else {}
-    if all(steps := [point.history.steps for point in files]):
-        known["steps in time"] = steps
-    known = known or {"layers": [point.layers or 0 for point in files]}
+    return known | ({"steps in time": steps} if all(steps) else {})
+
+
+def _mixed_lengths(files: Sequence[Point], known: dict[str, list[int]]) -> str:
+    """Words for their measured lengths, unless they have one, or a multiple of the distance."""
+    has_distances = is_numeric(files, "d") and all(d > 0 for d in values_of(files, "d"))
+    distances = [point.metadata["d"] if has_distances else 1 for point in files]
     comparable = dict(known)
     if len(known) == 2:  # Only files with readout noise leave a perfect last round out of their repeats.
         comparable["rounds of measurements"] = [
-            step if count + 1 == step else count for count, step in zip(repeats, steps, strict=True)
+            step if count + 1 == step else count for count, step in zip(*known.values(), strict=True)
         ]
     if all(len(set(lengths)) <= 1 for lengths in comparable.values()):
         return ""
@@ -189,23 +191,14 @@ def _mixed_lengths(points: Sequence[Point]) -> str:
         len(set(zip(distances, lengths, strict=True))) == len(set(distances))
         for lengths in comparable.values()
     )
-    # Without its circuit, nothing shows whether a shot's ends add or take up to two.
-    if has_one_each and any(
-        _follow_the_distance([(d, length - ends) for d, length in lengths])
-        for lengths in by_unit.values()
-        for ends in ([0] if all(repeats) else range(-2, 3))
-    ):
+    if has_one_each and any(map(_follow_the_distance, by_unit.values())):
         return ""
     unit = next(unit for unit, lengths in known.items() if len(set(lengths)) > 1)
     return f"{unit} are " + ", ".join(f"{length} at d = {d}" for d, length in by_unit[unit][:6])
 
 
-def has_unknown_lengths(points: Sequence[Point]) -> bool:
-    """Whether at most their models' layers show that these files' shots are comparable."""
-    files = [
-        point for point in points if point.rounds is None and point.evidence and "file" in point.metadata
-    ]
-    return not (all(point.history.repeats for point in files) or all(point.history.steps for point in files))
+def _has_length_key(point: Point) -> bool:
+    return any(re.fullmatch(_LENGTH_KEYS, key) and is_numeric([point], key) for key in point.settings)
 
 
 def _mixed_length_key(points: Sequence[Point]) -> str:
@@ -222,18 +215,29 @@ def why_apart(points: Sequence[Point]) -> str:
     """Why these may be no one curve, though their settings and decoder agree, or ""."""
     if key := _mixed_length_key(points):
         return f"its `{key}` is neither one length nor a multiple of d: leave some out"
-    if lengths := _mixed_lengths(points):
-        measure = "run them again and give their directory, " if lengths.startswith("layers") else ""
+    files = [
+        point
+        for point in points
+        if point.rounds is None and point.evidence and point.metadata.keys() >= {"file", "user"}
+    ]
+    known = _measured_lengths(files)
+    if lengths := _mixed_lengths(files, known):
         return (
-            f"its files' {lengths}, which is neither one length nor a multiple of d: {measure}state their "
-            "rounds, or leave some out"
+            f"its files' {lengths}, which is neither one length nor a multiple of d: state their rounds, or "
+            "leave some out"
         )
-    files = [point for point in points if "noise_id" in point.metadata and version_of(point.decoder) == 2]
-    early = next((point for point in files if point.history.ends_before_matching), None)
-    if early and any(point.history.releases == {MATCHING_RELEASE} for point in files):
+    if len(files) > 1 and not known and not all(map(_has_length_key, files)):
         return (
-            f"{early.origin} may be from before release 0.3.0, which decodes some files better, and others "
-            "aren't: run their workloads again, which keeps the counts that hold, and give their directories"
+            "nothing shows how long its files' shots are: state their rounds. Or, for circuits and for "
+            "models with coordinates, run their workloads again, which keeps their counts, and give their "
+            "directories"
+        )
+    if len(by_era := {point.era: point for point in points if point.era}) > 1:
+        first, second, *_ = by_era.values()
+        return (
+            f"{first.origin} and {second.origin} may be from either side of release 0.3.0, which decodes "
+            "some files better: give their directories, and if that isn't enough, run their workloads "
+            "again, which keeps the counts that hold"
         )
     return ""
 
@@ -296,9 +300,9 @@ def swept_key(family: Sequence[Point]) -> str:
     # A key that only follows the distance, such as a count of qubits, is no noise.
     free = [key for key in noises if not _follows(family, key, "d")]
     most_varied = sorted(free, key=lambda key: (-len(values_of(family, key)), not _is_noise(key)))
-    candidates = [key for key in (*most_varied[:1], "d", "rounds") if key in keys]
+    candidates = [key for key in (*most_varied[:1], "d", *ROUNDS_KEYS) if key in keys]
     varied = [key for key in candidates if len(values_of(family, key)) > 1]
-    if any("file" in point.metadata for point in family) and varied in ([], ["rounds"]):
+    if any("file" in point.metadata for point in family) and set(varied) <= set(ROUNDS_KEYS):
         return "file"
     return next(iter(varied or candidates), "decoder")
 

@@ -18,11 +18,21 @@ _LENGTH = re.compile("length:(.*):([0-9]{1,20}):([0-9]{1,20})")
 
 
 @dataclass(frozen=True)
+class Era:
+    """Points of equal eras were all counted before `MATCHING_RELEASE`, or all by that release."""
+
+    release: int = 0  # 0 if it isn't known.
+    first_runs: frozenset[str] = frozenset()  # If it isn't: as in `History`.
+
+
+@dataclass(frozen=True)
 class History:
-    releases: frozenset[int] = frozenset()  # That have run it. Unknown runs with labels count as 0.3.0's.
+    releases: frozenset[int] = frozenset()  # That have run it. Unknown later runs count as 0.3.0's.
     holds_to: int = 0  # The newest version of the rules that is known to give its counts.
     repeats: int = 0  # These two measure a file's length, as in run.json. 0 if unknown.
     steps: int = 0
+    # The labels of unknown directories' first runs. Shots from before 0.3.0 get such a label too.
+    first_runs: frozenset[str] = frozenset()
 
     def __or__(self, other: "History") -> "History":
         return History(
@@ -30,11 +40,17 @@ class History:
             max(self.holds_to, other.holds_to),
             self.repeats or other.repeats,
             self.steps or other.steps,
+            self.first_runs | other.first_runs,
         )
 
     @property
-    def ends_before_matching(self) -> bool:
-        return max(self.releases, default=MATCHING_RELEASE) < MATCHING_RELEASE
+    def era(self) -> Era | None:
+        """None if releases on both sides of the change gave it one id, or a later one kept its name."""
+        if NAMING_RELEASE in self.releases or len(self.releases) > 1:
+            return None
+        if self.releases:
+            return Era(min(self.releases))
+        return Era(first_runs=self.first_runs) if self.first_runs else None
 
 
 def _of_release(release: int) -> History:
@@ -89,9 +105,13 @@ def histories(
             by_run[label].add((version, strong_id))
     for label, points in by_run.items():
         # One release counted all of a run's points. But users choose the same seeds again.
-        seed = label.partition(".")[0]
+        seed, _, number = label.partition(".")
         is_one_run = seed.isdecimal() and int(seed[:20]) >= _LEAST_FRESH_SEED
-        unknown = History(frozenset({MATCHING_RELEASE}), max(points)[0] if is_one_run else 0)
+        holds_to = max(points)[0] if is_one_run else 0
+        if number.isdecimal() and number != "1":
+            unknown = History(frozenset({MATCHING_RELEASE}), holds_to)
+        else:
+            unknown = History(holds_to=holds_to, first_runs=frozenset({label}))
         for _, strong_id in points:
             found[strong_id] |= of_run.get(label, unknown) if label in own.get(strong_id, ()) else unknown
     return found

@@ -48,6 +48,7 @@ def _total(points: Sequence[Point]) -> Point:
         observable_errors=dict(by_observable),
         gap_counts=dict(sum((Counter(point.gap_counts) for point in points), Counter[str]())),
         runs=_all_runs(points),
+        observables_beside=max(point.observables_beside for point in points),
         may_hide_observables=all(point.may_hide_observables for point in points),
         history=reduce(or_, (point.history for point in points)),
     )
@@ -57,7 +58,8 @@ def _experiment(point: Point) -> str:
     """The same for points that differ only in their user, or in where equal noise was read from."""
     apart = ("user", "file", "noise_id") if "noise_id" in point.metadata else ("user",)
     metadata = {key: value for key, value in point.metadata.items() if key not in apart}
-    model = [point.circuit, not point.experiment and point.history.ends_before_matching]
+    era = None if point.experiment else point.era
+    model = [point.circuit, era and [era.release, sorted(era.first_runs)]]
     return json.dumps(
         [point.decoder, point.estimator, metadata, "noise_id" in point.metadata and model],
         sort_keys=True,
@@ -87,18 +89,31 @@ def _with_experiments(sources: Sequence[Source]) -> Iterator[tuple[sinter.TaskSt
             yield from ((row, history, "") for row in alike)
 
 
+def _check_names(sources: Sequence[Source]) -> None:
+    """Raises ValueError unless the rows of each id agree in their decoder and metadata."""
+    first_of: dict[str, tuple[object, str]] = {}
+    for source in sources:
+        for key, rows in source.rows.items():
+            for row, place in zip(rows, source.places[key], strict=True):
+                rule = re.sub(r"(-[0-9a-f]{6})+$", "", _OURS.sub(r"\g<rule>", row.decoder))
+                name = (rule, row.json_metadata)
+                first_name, first_place = first_of.setdefault(key, (name, place))
+                if name != first_name:
+                    raise ValueError(
+                        f"the rows in {first_place} and in {place} share the strong_id {key:.16}, but differ "
+                        "in their decoder or metadata. Mend or delete one"
+                    )
+
+
 def _counted(rows: Sequence[sinter.TaskStats], history: History, experiment: str) -> Point:
     """The sum of one id's rows."""
-    points = [Point.from_row(row) for row in rows]
-    decoders = {re.sub(r"(-[0-9a-f]{6})+$", "", _OURS.sub(r"\g<rule>", row.decoder)) for row in rows}
-    if len(decoders) > 1 or any(row.json_metadata != rows[0].json_metadata for row in rows):
-        raise ValueError(f"rows of the strong_id {rows[0].strong_id:.16} differ in their decoder or metadata")
-    return replace(_total(points), history=history, experiment=experiment)
+    return replace(_total([Point.from_row(row) for row in rows]), history=history, experiment=experiment)
 
 
 def read_points(paths: Sequence[Path]) -> list[Point]:
     """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file."""
     sources = [read_source(path) for path in paths]
+    _check_names(sources)
     check_independent(sources)
     rows = defaultdict(list)
     histories: dict[tuple[str, str], History] = defaultdict(History)

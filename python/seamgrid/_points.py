@@ -12,7 +12,7 @@ from typing import Any, TypeGuard, TypeVar
 import sinter
 
 from seamgrid import _core
-from seamgrid._history import History
+from seamgrid._history import Era, History
 
 K = TypeVar("K")
 
@@ -22,6 +22,7 @@ MOST_COUNTED_OBSERVABLES = 256  # Rows have each one's errors up to this many.
 _FIRST_RELEASE = ("seamgrid-plain", "seamgrid-correlated")
 # It ends the decoder of an estimate by method 1, which may be far too low and so gets a curve of its own.
 EARLIER_SPLITTING = " (splitting of 0.3.0)"
+UNCHECKED_ROUNDS = "unchecked_rounds"
 # These say where a point came from, and are no setting of the experiment.
 _ORIGIN_KEYS = ("user", "file", "noise_id", "decoding_id", "observables")
 
@@ -41,14 +42,18 @@ def _count(value: object) -> int | None:
     return value if isinstance(value, int) and 0 <= value < 2**63 else None
 
 
+def _masks(row: sinter.TaskStats) -> dict[str, int]:
+    """The errors that sinter counted with `count_observable_error_combos`, by a mark for each observable."""
+    found = ((re.fullmatch("obs_mistake_mask=([E_]+)", key), n) for key, n in row.custom_counts.items())
+    return {mask[1]: count for mask, count in found if mask}
+
+
 def _by_mask(row: sinter.TaskStats) -> dict[str, int]:
-    """Each observable's errors, if sinter counted all of the row's with `count_observable_error_combos`."""
-    errors, masked = Counter[str](), 0
-    for key, count in row.custom_counts.items():
-        if mask := re.fullmatch("obs_mistake_mask=([E_]+)", key):
-            errors.update({f"L{i}": count for i, mark in enumerate(mask[1]) if mark == "E"})
-            masked += count
-    return dict(+errors) if masked == row.errors else {}
+    """Each observable's errors, if the row's masks cover all of them."""
+    errors, masks = Counter[str](), _masks(row)
+    for mask, count in masks.items():
+        errors.update({f"L{i}": count for i, mark in enumerate(mask) if mark == "E"})
+    return dict(+errors) if sum(masks.values()) == row.errors else {}
 
 
 @dataclass(frozen=True)
@@ -86,7 +91,7 @@ class Point:
     runs: Runs | None = None  # If its rate is estimated. It then has no shots.
     discards: int = 0
     experiment: str = ""  # All that a file's `strong_id` covers but its metadata, if that is known.
-    observables_beside: int = 0  # The most that other rows of its settings show.
+    observables_beside: int = 0  # The most that its masks, or other rows of its settings, show.
     may_hide_observables: bool = False  # Its row is of a program that doesn't say if there are several.
     history: History = field(default_factory=History)
 
@@ -116,6 +121,7 @@ class Point:
             by_gap,
             row.strong_id,
             discards=row.discards,
+            observables_beside=max(map(len, _masks(row)), default=0),
             may_hide_observables=not any(key.startswith("run:") for key in row.custom_counts),
         )
 
@@ -146,12 +152,6 @@ class Point:
     def rounds(self) -> int | None:
         """Of a shot: 0 if it is endless, and None if nobody has said."""
         return _count(self.metadata.get("rounds"))
-
-    @property
-    def layers(self) -> int | None:
-        """A file's length in its model's rounds, which are mostly the circuit's."""
-        length = re.fullmatch(r"\w+-([0-9]{1,18})", str(self.metadata.get("noise_id")))
-        return int(length[1]) if length else None
 
     @property
     def code_distance(self) -> float:
@@ -189,45 +189,30 @@ class Point:
         return 1 if self.is_a_sweeps else self.observables_beside or int(not self.may_hide_observables)
 
     @property
+    def era(self) -> Era | None:
+        """Which decoder counted a file's shots, where two releases gave different ones its name."""
+        return self.history.era if "noise_id" in self.metadata and version_of(self.decoder) == 2 else None
+
+    @property
     def is_a_sweeps(self) -> bool:
         """Whether it has the metadata that a sweep adds."""
         has_source = "noise_id" in self.metadata or self.metadata.keys() >= {"modules", "p_bulk", "p_seam"}
         return has_source and "user" in self.metadata
 
     def _rate_with(self, rounds: int | None) -> _core.ErrorRate:
-        observables = self.observables or 1
-        if self.runs:
-            return _core.split_rate(self.runs.count, self.runs.total, self.runs.norm, rounds, observables)
+        if runs := self.runs:
+            return _core.split_rate(runs.count, runs.total, runs.norm, rounds, self.observables or 1)
         counts = list(self.observable_errors.values())
-        return _core.error_rate(self.shots, self.errors, counts, rounds, observables)
+        return _core.error_rate(self.shots, self.errors, counts, rounds, self.observables)
 
     @cached_property
     def rate(self) -> _core.ErrorRate:
         return self._rate_with(self.rounds)
 
-    @cached_property
-    def _extremes(self) -> list[_core.ErrorRate]:
-        """The rates if the most flips cancel and if the fewest do, unless its observables were counted."""
-        observables = self.observables or MOST_COUNTED_OBSERVABLES
-        if self.observable_errors or not self.errors or not 1 < observables <= MOST_COUNTED_OBSERVABLES:
-            return []
-        in_random_sets = [math.ceil(self.errors / (2 - 2 ** (1 - observables)))] * observables
-        return [
-            _core.error_rate(self.shots, self.errors, counts, self.rounds, len(counts))
-            for counts in ([self.errors], in_random_sets)
-        ]
-
     @property
     def is_bounded_only(self) -> bool:
         """Its rate per round may lie anywhere in its interval, however many shots it has."""
-        return bool(self._extremes)
-
-    @property
-    def has_only_a_range_per_round(self) -> bool:
-        """How its observables fail together, which its row doesn't show, matters more than chance does."""
-        own = self.rate.per_round
-        others = [rate.per_round for rate in self._extremes]
-        return any(own and other and not own.low <= other.value <= own.high for other in others)
+        return self.rate.per_round_if_independent is not None
 
     @property
     def has_uncorrected_shots(self) -> bool:
@@ -237,22 +222,30 @@ class Point:
     @property
     def flag(self) -> str:
         """Why it lacks a rate, if it does."""
-        if self.has_uncorrected_shots:
-            return "uncorrected shots"
-        return self.rate.flag or next((rate.flag for rate in self._extremes if rate.flag), "")
+        return "uncorrected shots" if self.has_uncorrected_shots else self.rate.flag
 
     def flips_per_shot(self) -> _core.Estimate | None:
         """In proportion to the logical flips in a shot, those that cancel included, if it is measured."""
-        return self._rate_with(2**30).per_round if self.flag == "" else None
+        if self.flag:
+            return None
+        rate = self._rate_with(2**30)
+        return rate.per_round_if_independent or rate.per_round
 
     def estimate(self, unit: str) -> Interval | None:
         """The rate per "shot" or "round", unless it says nothing. With no errors, only its `high` does."""
         if self.flag not in ("", "no errors") and (self.flag, unit) != ("saturated", "shot"):
             return None
-        each = (rate.per_shot if unit == "shot" else rate.per_round for rate in (self.rate, *self._extremes))
-        if not (rates := [rate for rate in each if rate]):
-            return None
-        return Interval(rates[0].value, min(rate.low for rate in rates), max(rate.high for rate in rates))
+        rate = self.rate.per_shot if unit == "shot" else self.rate.per_round
+        return Interval(rate.value, rate.low, rate.high) if rate else None
+
+    def has_only_a_range(self, unit: str) -> bool:
+        """Whether the value of that `estimate` is a guess, which must not be shown."""
+        return unit == "round" and self.rate.has_only_a_range_per_round
+
+    def with_rounds_trusted(self) -> "Point":
+        """A sweep gives `unchecked_rounds` in place of `rounds` that its file couldn't confirm."""
+        renamed = {"rounds" if key == UNCHECKED_ROUNDS else key: each for key, each in self.metadata.items()}
+        return replace(self, metadata=renamed)
 
     @cached_property
     def settings(self) -> dict[str, Any]:

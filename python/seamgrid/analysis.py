@@ -18,11 +18,11 @@ from matplotlib.ticker import MaxNLocator
 
 from seamgrid import plots
 from seamgrid._curves import (
+    ROUNDS_KEYS,
     Panel,
     across_distances,
     beside_each_other,
     families,
-    has_unknown_lengths,
     panels,
     rivals,
     swept_key,
@@ -31,7 +31,7 @@ from seamgrid._curves import (
 from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
 from seamgrid._fits import Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
-from seamgrid._points import Interval, Point, is_numeric, sort_key, values_of, version_of
+from seamgrid._points import UNCHECKED_ROUNDS, Interval, Point, is_numeric, sort_key, values_of, version_of
 from seamgrid._projection import interpolate, project
 
 Fit = TypeVar("Fit", Threshold, Suppression)
@@ -41,6 +41,8 @@ _TARGET_RATES = (1e-6, 1e-9, 1e-12)
 _FURTHER = (1.5, 2, 3)  # Times the largest distance that was measured.
 _DISCARDED_SHARES = (0, 0.01, 0.1, 0.5)
 _LINES_AFTER_A_SWEEP = 20
+# No projection can see a floor that lies below all measured rates.
+_IF_NO_FLOOR = "if no floor"
 
 
 def _check_one_circuit_a_setting(points: Sequence[Point]) -> None:
@@ -64,7 +66,6 @@ class FittedPanel(Generic[Fit]):
     panel: Panel
     fits: dict[str, Fit] = field(default_factory=dict)  # By the label of the points.
     unsupported: dict[str, str] = field(default_factory=dict)  # Why not, for the others.
-    of_unknown_lengths: set[str] = field(default_factory=set)  # The names of such fits.
 
     def fit_each(self, groups: dict[str, list[Point]], fit: Callable[[list[Point]], Fit]) -> None:
         for label, points in groups.items():
@@ -73,8 +74,6 @@ class FittedPanel(Generic[Fit]):
                 if why := why_apart(points):
                     raise Unsupported(why)
                 self.fits[label] = fit(points)
-                if has_unknown_lengths(points):
-                    self.of_unknown_lengths.add(self.name(label))
             except Unsupported as reason:
                 self.unsupported[label] = str(reason)
 
@@ -103,7 +102,7 @@ class Analysis:
             has_distances = is_numeric(family, "d") and min(values_of(family, "d")) > 0
             for panel in panels(family, key) if key != "d" else ():
                 self.against_noise.append(crossings := FittedPanel[Threshold](panel))
-                if has_distances and is_numeric(family, key) and key != "rounds":
+                if has_distances and is_numeric(family, key) and key not in ROUNDS_KEYS:
                     crossings.fit_each(across_distances(panel), partial(fit_threshold, key=key))
             for panel in panels(family, "d") if has_distances and len(values_of(family, "d")) > 1 else ():
                 self.against_distance.append(slopes := FittedPanel[Suppression](panel))
@@ -185,9 +184,16 @@ def _projection(fit: Suppression) -> dict[str, Any]:
     except Unsupported as reason:
         rates, needed, why_not = {}, measured, str(reason)
     return {
-        "projected_rates": [{"code_distance": d, **asdict(rate)} for d, rate in rates.items()],
+        "projected_rates": [
+            {"code_distance": d, **asdict(rate), "caveat": _IF_NO_FLOOR} for d, rate in rates.items()
+        ],
         "needed_distances": [
-            {"rate": rate, **asdict(distance), "measured": rate in measured}
+            {
+                "rate": rate,
+                **asdict(distance),
+                "measured": rate in measured,
+                "caveat": None if rate in measured else _IF_NO_FLOOR,
+            }
             for rate, distance in needed.items()
         ],
         "why_no_projection": why_not,
@@ -201,8 +207,13 @@ def _reading_order(point: Point) -> list[Any]:
     ]
 
 
+def _rate_summary(point: Point, unit: str) -> dict[str, float | None] | None:
+    if not (rate := point.estimate(unit)):
+        return None
+    return asdict(rate) | ({"value": None} if point.has_only_a_range(unit) else {})
+
+
 def _point_summary(point: Point) -> dict[str, Any]:
-    rates = {unit: point.estimate(unit) for unit in ("shot", "round")}
     return {
         "decoder": point.decoder,
         "metadata": point.metadata,
@@ -212,7 +223,7 @@ def _point_summary(point: Point) -> dict[str, Any]:
         "errors": point.errors,
         "discards": point.discards,
         "flag": point.flag,
-        **{f"per_{unit}": rate and asdict(rate) for unit, rate in rates.items()},
+        **{f"per_{unit}": _rate_summary(point, unit) for unit in ("shot", "round")},
     }
 
 
@@ -267,9 +278,11 @@ def _save_figures(stem: Path, group: Sequence[Drawn], draw: Callable[[Axes, Draw
     overview.savefig(plots.unshared(stem.with_suffix(".png")), dpi=130)
 
 
-def _with_interval(figure: dict[str, float] | None, form: str) -> str:
+def _with_interval(figure: dict[str, float | None] | None, form: str) -> str:
     if figure is None:
         return "-"
+    if figure["value"] is None:
+        return f"{figure['low']:{form}} to {figure['high']:{form}} *"
     if figure["value"] == 0:
         return f"< {figure['high']:{form}}"
     return f"{figure['value']:{form}} ({figure['low']:{form}} to {figure['high']:{form}})"
@@ -282,16 +295,13 @@ def _table(rows: Sequence[Sequence[object]]) -> Iterator[str]:
         yield "  ".join(cell.ljust(width) for cell, width in zip(cells, widths, strict=True)).rstrip()
 
 
-def _points_text(analysis: Analysis, summary: dict[str, Any]) -> Iterator[str]:
+def _points_text(summary: dict[str, Any]) -> Iterator[str]:
     points = summary["points"]
-    ranges = [point.has_only_a_range_per_round for point in sorted(analysis.points, key=_reading_order)]
     keys = sorted({key for point in points for key, value in point["metadata"].items() if value != ""})
     counted = ["shots", "errors", *(["discards"] if any(point["discards"] for point in points) else [])]
     rows: list[list[object]] = [[*keys, "code d", "decoder", *counted, "per shot", "per round", ""]]
-    for point, is_range in zip(points, ranges, strict=True):
+    for point in points:
         rates = [_with_interval(point[key], ".2e") for key in ("per_shot", "per_round")]
-        if is_range and point["per_round"]:
-            rates[1] = "{low:.2e} to {high:.2e} *".format(**point["per_round"])
         settings = [*(point["metadata"].get(key, "-") for key in keys), point["code_distance"] or "-"]
         counts = [point[key] for key in counted]
         if point["estimator"] == "splitting":
@@ -300,8 +310,13 @@ def _points_text(analysis: Analysis, summary: dict[str, Any]) -> Iterator[str]:
     yield from _table(rows)
     if any(point["estimator"] == "splitting" for point in points):
         yield "~ Estimated by splitting, and not counted."
-    if any(is_range and point["per_round"] for point, is_range in zip(points, ranges, strict=True)):
+    if any(point["per_round"] and point["per_round"]["value"] is None for point in points):
         yield "* Its row doesn't show which observables failed. If it has one, say so in `observables`."
+    if UNCHECKED_ROUNDS in keys:
+        yield (
+            f"Nothing confirms the {UNCHECKED_ROUNDS}, so they give no rate per round. If they are right, "
+            "add --trust_rounds."
+        )
 
 
 def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
@@ -311,14 +326,10 @@ def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
     return f"{rate} at {cut['discarded']:.1%}" if share or cut["discarded"] else rate
 
 
-def _fits_text(analysis: Analysis, summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
-    unchecked = {name for each in analysis.against_noise for name in each.of_unknown_lengths}
-    unchecked |= {name for each in analysis.against_distance for name in each.of_unknown_lengths}
-
+def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
     def mark(fit: dict[str, Any]) -> str:
         marks = {"poor_fit": " [poor fit]", "uses_estimates": " [with estimates]"}
-        length = " [lengths unknown]" if fit["of"] in unchecked else ""
-        return str(fit["of"]) + "".join(text for key, text in marks.items() if fit[key]) + length
+        return str(fit["of"]) + "".join(text for key, text in marks.items() if fit[key])
 
     def needed(fit: dict[str, Any]) -> str:
         for distance in fit["needed_distances"]:
@@ -327,7 +338,7 @@ def _fits_text(analysis: Analysis, summary: dict[str, Any], most: int | None = N
                 return (
                     _with_interval(distance, ".1f") + ", measured"
                     if is_measured
-                    else _with_interval(distance, ".0f") + ", if no floor"
+                    else _with_interval(distance, ".0f") + f", {_IF_NO_FLOOR}"
                 )
         return str(fit["why_no_projection"])
 
@@ -356,8 +367,6 @@ def _fits_text(analysis: Analysis, summary: dict[str, Any], most: int | None = N
             yield f"and {len(rows) - most} more, which `seamgrid analyze` prints"
     if any(fit["poor_fit"] for fit in summary["thresholds"] + summary["suppression"]):
         yield "A poor fit's interval is widened, but may still be off: the distances follow no one law."
-    if unchecked:
-        yield "A fit of unknown lengths holds only if they are equal, or a multiple of d: state the rounds."
     if any(fit["value"] > 1 and not fit["below_threshold"] for fit in summary["suppression"]):
         yield "A Λ over 1 doesn't prove a noise to be below the threshold: longer shots alone can give that."
     reasons = [f"No {each['fit']} for {each['of']}: {each['reason']}." for each in summary["unsupported"]]
@@ -374,7 +383,7 @@ def _after_sweep(out: Path) -> None:
     had_fits = (out / "analysis/analysis.json").exists()
     if had_fits or summary["thresholds"] or summary["suppression"] or summary["discards"]:
         analysis.save(out / "analysis", only_fits=True)
-        print("\n".join(_fits_text(analysis, summary, _LINES_AFTER_A_SWEEP)))
+        print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
 
 
 def main() -> None:
@@ -382,6 +391,7 @@ def main() -> None:
     parser.add_argument("results", type=Path, nargs="+")
     parser.add_argument("--x")
     parser.add_argument("--json", action="store_true")
+    parser.add_argument("--trust_rounds", action="store_true")
     parser.add_argument("--out", type=Path)
     parser.add_argument(
         "--after_sweep", action="store_true", help="draw its plots too, and print only the fits"
@@ -391,14 +401,17 @@ def main() -> None:
     try:
         if arguments.after_sweep:
             return _after_sweep(first)
-        analysis = Analysis(read_points(arguments.results), arguments.x)
+        points = read_points(arguments.results)
+        if arguments.trust_rounds:
+            points = [point.with_rounds_trusted() for point in points]
+        analysis = Analysis(points, arguments.x)
         is_own = first.is_dir() and not others and os.access(first, os.W_OK)
         out = arguments.out or (first if is_own else Path()) / "analysis"
         analysis.save(out)
     except (OSError, ValueError) as error:
         sys.exit(str(error))
     summary = analysis.summary()
-    text = [*_points_text(analysis, summary), *_fits_text(analysis, summary)]
+    text = [*_points_text(summary), *_fits_text(summary)]
     text += ["", f"The plots and all figures are in {out}."]
     print(json.dumps(summary, indent=1) if arguments.json else "\n".join(text))
 

@@ -66,6 +66,10 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
     rates = {point: rate for point in xs if (rate := point.estimate(unit))}
     if not rates:
         return
+    color = style["color"]
+    for point in [point for point in rates if point.has_only_a_range(unit)]:
+        rate = rates.pop(point)
+        axes.plot([xs[point]] * 2, [rate.low, rate.high], "_-", color=color)
     # Users may repeat a setting. The line takes the best measured, and the others are dots.
     best = [
         max(alike, key=lambda point: (point.evidence, point.shots))
@@ -74,7 +78,6 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
     others = [point for point in rates if point not in best and point.evidence > 0]
     measured = [point for point in best if point.evidence > 0]
     bounded = [point for point in best if point.evidence == 0]
-    color = style["color"]
     axes.plot([xs[p] for p in others], [rates[p].value for p in others], ".", color=color, alpha=0.3)
     bars = [
         [rates[p].value - rates[p].low for p in measured],
@@ -168,6 +171,8 @@ def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
         else:
             axes.remove()
     note = "Bars are 95% intervals. \N{WHITE DOWN-POINTING TRIANGLE} is an upper bound: no errors were seen."
+    if any(point.has_only_a_range("round") for point in drawn):
+        note += "\nA bar without a marker is only a range: nothing counted which observables failed."
     if any(
         line.get_marker() == "." and np.size(line.get_xydata()) for axes in figure.axes for line in axes.lines
     ):

@@ -19,6 +19,7 @@ struct Arguments {
   std::string x;
   std::string out;
   bool json = false;
+  bool trust_rounds = false;
 };
 
 int run(const Arguments& arguments) {
@@ -26,6 +27,7 @@ int run(const Arguments& arguments) {
   if (!arguments.x.empty()) words.push_back("--x=" + arguments.x);
   if (!arguments.out.empty()) words.push_back("--out=" + arguments.out);
   if (arguments.json) words.emplace_back("--json");
+  if (arguments.trust_rounds) words.emplace_back("--trust_rounds");
   words.emplace_back("--");
   words.insert(words.end(), arguments.results.begin(), arguments.results.end());
   fmt::print("{}", printable(run_python("seamgrid.analysis", words)));
@@ -43,6 +45,7 @@ Command::Action configure(CLI::App& app) {
                  "Where the plots go. Default: DIR/analysis, or ./analysis for several")
       ->type_name("DIR");
   app.add_flag("--json", arguments->json, "Print JSON");
+  app.add_flag("--trust_rounds", arguments->trust_rounds, "Give rates per round for unchecked_rounds too");
   app.footer(kExamples);
   return [arguments] { return run(*arguments); };
 }

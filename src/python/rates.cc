@@ -3,6 +3,7 @@
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
+#include "base/parallel.h"
 #include "python/bindings.h"
 #include "sweep/metadata.h"
 #include "sweep/results/error_rate.h"
@@ -10,6 +11,11 @@
 #include "sweep/results/stored_results.h"
 
 namespace seamgrid {
+namespace {
+
+nb::bytes python_bytes(const std::string& text) { return nb::bytes(text.data(), text.size()); }
+
+}  // namespace
 
 void bind_rates(nb::module_& module) {
   nb::class_<Estimate>(module, "Estimate")
@@ -19,7 +25,9 @@ void bind_rates(nb::module_& module) {
   nb::class_<ErrorRate>(module, "ErrorRate")
       .def_prop_ro("flag", [](const ErrorRate& rate) { return flag_name(rate.flag); })
       .def_ro("per_shot", &ErrorRate::per_shot)
-      .def_ro("per_round", &ErrorRate::per_round);
+      .def_ro("per_round", &ErrorRate::per_round)
+      .def_ro("per_round_if_independent", &ErrorRate::per_round_if_independent)
+      .def_ro("has_only_a_range_per_round", &ErrorRate::has_only_a_range_per_round);
   module.def(
       "error_rate",
       [](uint64_t shots, uint64_t errors, std::vector<uint64_t> observable_errors,
@@ -46,9 +54,17 @@ void bind_rates(nb::module_& module) {
   });
   module.def("read_listing", [](const nb::bytes& directory) {
     const Listing listing = read_listing(std::string(directory.c_str(), directory.size()));
-    const auto bytes = [](const std::string& text) { return nb::bytes(text.data(), text.size()); };
-    return nb::make_tuple(bytes(listing.whole), bytes(listing.left_out));
+    return nb::make_tuple(python_bytes(listing.whole), python_bytes(listing.left_out));
   });
+  module.def("read_rows", [](const nb::bytes& content) {
+    const StatsTable table = parse_stats({content.c_str(), content.size()});
+    nb::list rows;
+    for (const StatsRow& row : table.rows)
+      rows.append(nb::make_tuple(row.line_number, python_bytes(row.line())));
+    return nb::make_tuple(rows, python_bytes(first_few(table.damage)));
+  });
+  module.def("usable_cores", &usable_cores);
+  module.def("usable_memory", &usable_memory);
 }
 
 }  // namespace seamgrid

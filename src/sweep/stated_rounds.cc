@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "sweep/devices/one_chain.h"
 
 namespace seamgrid {
 namespace {
@@ -103,6 +104,7 @@ std::string doubt(Round stated, std::string_view cause) {
 std::optional<Round> steps_in_time(const SimulatedDevice& device) {
   if (device.facts.has_one_layer_of_noise) return 1;
   const std::vector<Axis> times = times_of(device);
+  if (times.empty() && is_one_chain(device.model)) return 1;
   return times.size() == 1 ? std::optional(times[0].values - 1) : std::nullopt;
 }
 

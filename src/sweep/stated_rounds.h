@@ -10,7 +10,7 @@ namespace seamgrid {
 /// its coordinates or its measurements count. journal/decisions/stated-rounds.md has the reasons.
 std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const SimulatedDevice& device);
 
-/// The steps of its detectors' coordinate that is time, if just one may be.
+/// The steps of its detectors' coordinate that is time, if just one may be. 1 if it has no time at all.
 std::optional<Round> steps_in_time(const SimulatedDevice& device);
 
 }  // namespace seamgrid

@@ -6,6 +6,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -22,6 +23,7 @@ from harness import seamgrid
 from results.test_analysis import NOISES, THRESHOLD, along_a_seam, counted, drawn, power_law
 from results.test_analysis_identity import law, row, write
 from seamgrid import _core
+from seamgrid._history import History
 from seamgrid._merge import read_points
 from seamgrid._points import Point, is_numeric
 from seamgrid.analysis import Analysis
@@ -146,28 +148,37 @@ def test_distance_two_is_in_no_projection() -> None:
 
 
 @pytest.mark.parametrize(
-    ("layers", "is_joined"),
+    ("steps", "is_joined"),
     [
         ((3, 10, 21), False),
         ((3, 6, 7), False),
-        ((1, 3, 5), True),
+        ((1, 3, 5), False),
         ((11, 11, 22), False),
         ((22, 11, 4), False),
-        ((4, 6, 8), True),
+        ((4, 6, 8), False),
         ((3, 5, 7), True),
-        ((10, 16, 22), True),
+        ((10, 16, 22), False),
         ((9, 15, 21), True),
         ((5, 8, 11), True),
         ((9, 9, 9), True),
+        ((9, 9, 0), False),
+        ((0, 0, 0), False),
     ],
 )
-def test_files_without_stated_rounds_are_joined_by_their_lengths(
-    layers: Sequence[int], is_joined: bool
+def test_files_without_stated_rounds_are_joined_by_their_measured_lengths(
+    steps: Sequence[int], is_joined: bool
 ) -> None:
+    """0 steps are a length that no run has measured."""
     analysis = Analysis(
         [
-            Point("x", {"d": d, "file": f"{d}.stim", "noise_id": f"a{d}-{length}"}, 10**6, 10**5 // d**3)
-            for d, length in zip((3, 5, 7), layers, strict=True)
+            Point(
+                "x",
+                {**FILE, "d": d, "file": f"{d}.dem"},
+                10**6,
+                10**5 // d**3,
+                history=History(steps=length),
+            )
+            for d, length in zip((3, 5, 7), steps, strict=True)
         ]
     )
     assert len(analysis.summary()["suppression"]) == is_joined
@@ -357,18 +368,78 @@ def test_the_table_has_no_rate_per_round_that_rests_on_unknown_observables(
     table = table_of(tmp_path, [row({"d": 3, "rounds": 100, **stated}, per_shot, "theirs", 10**8)])
     rate = summary_of(tmp_path / "a.csv")["points"][0]["per_round"]
     interval = f"{rate['low']:.2e} to {rate['high']:.2e}"
-    assert (f"{rate['value']:.2e} ({interval})" in table) == is_known
+    assert (rate["value"] is not None) == is_known
+    assert not is_known or f"{rate['value']:.2e} ({interval})" in table
     assert (f"{interval} *" in table) == ("which observables failed" in table) == (not is_known)
 
 
-@pytest.mark.parametrize("shown_by", ["nothing", "rounds", "counts"])
-def test_the_table_says_what_a_fit_takes_for_granted(tmp_path: Path, shown_by: str) -> None:
+def test_a_plot_has_no_marker_for_a_rate_that_is_only_a_range() -> None:
+    points = [Point("x", {"d": d, "rounds": 100, "observables": 2}, 10**8, 10**8 // d) for d in (4, 5)]
+    draw_panel(axes := Figure().subplots(), Analysis(points).against_distance[0].panel, "round")
+    ends = {end for point in points if (rate := point.estimate("round")) for end in (rate.low, rate.high)}
+    assert {y for line in axes.lines for y in line.get_ydata()} == ends != set()
+
+
+def test_a_sweep_of_many_observables_that_fail_together_gives_a_range_that_covers(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {"dem": "a.dem", "rounds_per_shot": 40, "max_shots": 20_000}, seed=1)
+    every = " ".join(f"L{i}" for i in range(257))
+    (tmp_path / "a.dem").write_text(
+        "".join(f"error(0.01) {every}\nerror(0.01) D{t}\ndetector(0, {t}) D{t}\n" for t in range(40))
+    )
+    (point,) = sweep.run(None, "--plots=false")["points"]
+    low, high = point["per_round_low"], point["per_round_high"]
+    assert low < 0.01 < high
+    assert point["per_round"] is None
+    assert f"  {low:.2e} to {high:.2e}" in sweep.printed
+    assert summary_of(sweep.out)["points"][0]["per_round"] == {"value": None, "low": low, "high": high}
+
+
+@pytest.mark.parametrize("shown_by", ["nothing", "rounds", "r", "unchecked_rounds", "counts", "sinter"])
+def test_files_get_a_fit_only_if_something_shows_their_lengths(tmp_path: Path, shown_by: str) -> None:
     rows = []
     for d in (3, 5, 7):
         metadata = {**FILE, "d": d, "file": f"d={d}.dem", "noise_id": f"{d:012}-11"}
-        each = row(metadata | ({"rounds": 11} if shown_by == "rounds" else {}), 0.1 ** (d / 2), shots=10**6)
+        if shown_by == "sinter":
+            metadata = {"d": d, "file": metadata["file"]}
+        each = row(
+            metadata | ({shown_by: 11} if shown_by == "r" or "rounds" in shown_by else {}), 0.1 ** (d / 2)
+        )
         counts = Counter({f"length:{each.decoder}:0:11": each.shots} if shown_by == "counts" else {})
         rows.append(each.with_edits(custom_counts=counts))
     table = table_of(tmp_path, rows)
-    assert ", if no floor" in table
-    assert ("[lengths unknown]" in table) == (shown_by == "nothing")
+    assert ("Λ (95% interval)" in table) != ("state their rounds" in table) == (shown_by == "nothing")
+
+
+def test_the_json_and_the_table_say_that_a_projection_sees_no_floor(tmp_path: Path) -> None:
+    rows = [row({"d": d, "rounds": 1}, 0.1**d, "x", 10**12) for d in (3, 5, 7)]
+    assert ", if no floor" in table_of(tmp_path, rows)
+    (fit,) = summary_of(tmp_path / "a.csv")["suppression"]
+    assert [each["caveat"] for each in fit["projected_rates"]] == ["if no floor"] * 3
+    assert [each["caveat"] for each in fit["needed_distances"]] == [None, "if no floor", "if no floor"]
+
+
+def test_unchecked_rounds_give_rates_per_round_only_if_they_are_trusted(tmp_path: Path) -> None:
+    rows = [
+        row({**FILE, "d": d, "rounds": None, "unchecked_rounds": rounds, "noise_id": f"{d}-{rounds}"}, 0.1**d)
+        for d, rounds in ((3, 9), (5, 15), (5, 100))
+    ]
+    assert "--trust_rounds" in table_of(tmp_path, rows)
+    summary = summary_of(tmp_path / "a.csv")
+    assert [point["per_round"] for point in summary["points"]] == [None] * 3
+    assert [(fit["per"], fit["of"]) for fit in summary["suppression"]] == [
+        ("shot", f"unchecked_rounds = 3 d, {rows[0].decoder}")
+    ]
+    trusted = json.loads(seamgrid("analyze", "a.csv", "--json", "--trust_rounds", cwd=tmp_path).stdout)
+    assert trusted["points"][0]["per_round"]["value"] == pytest.approx(0.001 / 9, rel=0.01)
+    assert [fit["per"] for fit in trusted["suppression"]] == ["round"]
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_models_without_coordinates_get_a_fit_only_if_each_is_one_chain(tmp_path: Path, rounds: int) -> None:
+    for d in (3, 5, 9):
+        chains = [["L0", *(f"D{t * (d - 1) + i}" for i in range(d - 1)), ""] for t in range(rounds)]
+        errors = (f"error(0.2) {a} {b}" for chain in chains for a, b in pairwise(chain))
+        (tmp_path / f"d={d}.dem").write_text("\n".join(errors))
+    sweep = Sweep(tmp_path, {"dem": "*.dem", "metadata": "auto", "max_errors": 20}, seed=1)
+    sweep.run(None, "--plots=false")
+    assert len(summary_of(sweep.out)["suppression"]) == (rounds == 1)

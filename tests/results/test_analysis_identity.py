@@ -176,7 +176,19 @@ def test_rows_that_two_files_share_are_refused(tmp_path: Path) -> None:
 
     tiny = row({"d": 3}, 0, "x", 1)
     apart = [write(tmp_path / f"{name}.csv", [tiny, own]) for name, own in (("a", first), ("b", third))]
-    assert analyze(*apart)["points"][0]["shots"] == 23002
+    assert_refused(*apart)
+    joined = write(tmp_path / "joined.csv", sinter.read_stats_from_csv_files(*apart))
+    assert analyze(joined)["points"][0]["shots"] == 23002
+
+
+def test_a_row_that_another_file_has_in_a_sum_is_refused(tmp_path: Path) -> None:
+    first, second = (row({"d": 3}, 0.01, "x", shots) for shots in (1000, 2000))
+    part = write(tmp_path / "part.csv", [first])
+    assert_refused(part, write(tmp_path / "sum.csv", [first + second]))
+    other = write(
+        tmp_path / "other.csv", [row({"d": 5}, 0.01, "x", 500), first.with_edits(shots=0, errors=0)]
+    )
+    assert [point["shots"] for point in analyze(part, other)["points"]] == [1000, 500]
 
 
 @pytest.mark.parametrize("distance", [3, 5], ids=["her point", "another point"])
@@ -252,7 +264,10 @@ def test_an_analysis_that_cant_be_printed_fails(tmp_path: Path) -> None:
 
 def file_rows(name: str, factor: float, noise: str) -> list[sinter.TaskStats]:
     return [
-        row({"user": "", "d": d, "file": name.format(d), "noise_id": f"{noise}{d}-5"}, factor ** (-d / 2))
+        row(
+            {"user": "", "d": d, "r": 5, "file": name.format(d), "noise_id": f"{noise}{d}-5"},
+            factor ** (-d / 2),
+        )
         for d in (3, 5, 7)
     ]
 
@@ -294,7 +309,7 @@ def test_points_that_say_nothing_change_no_fit(tmp_path: Path) -> None:
 def test_two_decoders_of_one_file_have_one_distance(tmp_path: Path) -> None:
     rows = []
     for d in (3, 5):
-        metadata = {"d": d, "modules": "2x1", "basis": "X"}
+        metadata = {"d": d, "modules": "2x1", "basis": "X", "rounds": 5}
         rows += [row({**metadata, "user": "", "file": f"{d}.stim"}, 0.1**d), row(metadata, 0.1**d, "theirs")]
     fits = analyze(write(tmp_path / "a.csv", rows))["suppression"]
     assert [fit["code_distances"] for fit in fits] == [[3, 5], [3, 5]]

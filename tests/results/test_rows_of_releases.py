@@ -57,10 +57,14 @@ def far_heralds() -> stim.Circuit:
     return stim.Circuit("\n".join([*lines, "M 0", "OBSERVABLE_INCLUDE(0) rec[-1]"]))
 
 
-def run_by(commit: str, sweep: Sweep) -> sinter.TaskStats:
+def run_release(commit: str, sweep: Sweep) -> None:
     environment = {key: value for key, value in os.environ.items() if key != "SEAMGRID_PYTHON"}
     words = [release(commit) / "build" / "seamgrid", "sweep", sweep.workload, "--out", sweep.out]
     subprocess.run(words, env=environment, check=True, capture_output=True)
+
+
+def run_by(commit: str, sweep: Sweep) -> sinter.TaskStats:
+    run_release(commit, sweep)
     (row,) = sweep.stats()
     return row
 
@@ -132,7 +136,8 @@ def test_a_compared_rule_keeps_its_shots_under_its_new_name(tmp_path: Path) -> N
 
 
 def of_sizes(folder: Path, circuits: dict[int, stim.Circuit], **keys: object) -> Sweep:
-    files = [f"d={d}.stim" for d in circuits]
+    """Their key `r` says that their lengths agree, which earlier releases didn't measure."""
+    files = [f"d={d},r=1.stim" for d in circuits]
     sweep = Sweep(folder, {"circuit": files, "metadata": "auto", "max_errors": 20, **keys}, seed=2**40)
     for name, circuit in zip(files, circuits.values(), strict=True):
         circuit.to_file(folder / name)
@@ -178,6 +183,18 @@ def test_files_from_before_and_after_matching_share_a_curve_only_once_they_are_r
     for sweep in (old, new):
         sweep.run(None, "--plots=false")
         assert fitted(old.out, new.out) == [[6, 9]]
+
+
+def test_a_bare_file_that_a_later_release_has_labelled_joins_no_two_releases(tmp_path: Path) -> None:
+    run_by("843e18f", of_sizes(tmp_path, {6: floquet(6, 2, 0.005, 3)}))
+    sweep = of_sizes(tmp_path, {9: floquet(9, 2, 0.005, 3)})
+    run_release("c689fd7a", sweep)
+    (reason,) = (
+        each["reason"]
+        for each in summary_of(write(tmp_path / "bare.csv", sweep.stats()))["unsupported"]
+        if each["fit"] == "suppression"
+    )
+    assert "either side of release 0.3.0" in reason
 
 
 def test_sinter_gets_other_counts_only_under_another_name() -> None:

@@ -13,6 +13,6 @@ Layers that are two rounds thick are rounded up. The refusal lists the lengths.
 joined again. The first version guessed that layers are the rounds plus one, and refused a plain repetition code. Measured on 15 families, they are
 the rounds, half of them without resets, or d - 2 where they run along space.
 
-**Test:** `tests/results/test_analysis_claims.py`: `test_files_without_stated_rounds_are_joined_by_their_lengths`.
+**Test:** `tests/results/test_analysis_claims.py`: `test_files_without_stated_rounds_are_joined_by_their_measured_lengths`.
 
 **Cost:** Layers misjudged files both ways, so [the files themselves are now measured](bug-files_whose_rounds_follow_the_distance_get_their_fit.md).

@@ -18,3 +18,7 @@ start of under 1,000 shots in files that both went on.
 
 **What was weighed:** Leaving the seconds out would refuse independent runs that both have no error in `max_shots`. Refusing any
 equal row would refuse independent runs of sinter, whose first rows have one shot.
+
+**Since then:** A row of 1,000 shots beside a file that had it summed with 2,000 more counted 4,000. Any two rows without labels may share
+shots, so the comparison is gone, and such rows of one `strong_id` in two inputs are refused. Independent files cost their owner one
+`sinter combine`. The test is `test_a_row_that_another_file_has_in_a_sum_is_refused`.

@@ -20,4 +20,4 @@ It holds only under that decoder's name, since a directory of 0.3.0 renames the 
 
 **Cost.** About 40 bytes a row, and `run.json` is read whenever rows are written. A program that takes every count but the labels for a gap's bin must skip one more.
 
-**What remains.** Earlier releases recorded no length, and stripped rows have lost theirs. Their rows of 5 and 6 rounds differ from those of 6 and 6 only in hashes and counts, so no rule tells them apart (`tests/bugs/open/stripped_rows_of_other_lengths_share_no_curve.py`).
+**What remains.** Earlier releases recorded no length, and stripped rows have lost theirs. Their rows of 5 and 6 rounds differ from those of 6 and 6 only in hashes and counts, so no rule tells them apart (such fits are [now withheld](bug-stripped_rows_of_other_lengths_share_no_curve.md)).

@@ -9,9 +9,9 @@ They are in `run.json`, since a new key in the metadata would change every file'
 
 A tester found two usual families that the first fix refused: d noisy rounds with a perfect one, and single rounds whose rows of detectors passed for time. So a measurement counts only after new noise, and one layer of noise is one step.
 
-**What remains.** [Stripped rows](bug-bare_rows_of_other_lengths_share_no_curve.md), results of earlier releases and error models without coordinates have only layers. Those may be equal for 5 and 6 rounds (`tests/bugs/open/stripped_rows_of_other_lengths_share_no_curve.py`).
+**What remains.** [Stripped rows](bug-bare_rows_of_other_lengths_share_no_curve.md), results of earlier releases and error models without coordinates have only layers. Those may be equal for 5 and 6 rounds (such fits are [now withheld](bug-stripped_rows_of_other_lengths_share_no_curve.md)).
 The two rows then differ in nothing but a hash and their counts. Only refusing every such fit would end that.
-They, and error models, keep the slack. The first fix took it from them too, which cost stored directories the fits of those usual families.
+In 0.4.0 they, and error models, kept the slack. The first fix took it from them too, which cost stored directories the fits of those usual families.
 
 **Test.** `test_circuits_are_joined_by_their_own_rounds_and_not_their_models_layers`.
 

@@ -7,7 +7,7 @@
 **Fix.** There is `seamgrid-ensemble-6`. The old name takes only the models whose counts haven't changed, so other users' files go on. Dropping it would have broken those.
 
 **What remains.** 0.3.0 changed Floquet codes under all the `-2` names. Refusing those now would stop its users' programs, and their sound files. So a file of sinter's from before it mustn't be resumed.
-A sweep's bare rows have the same limit (`tests/bugs/open/bare_floquet_rows_of_two_releases_stay_apart.py`).
+A sweep's bare rows have the same limit (`tests/bugs/fixed/bare_floquet_rows_of_two_releases_stay_apart.py`).
 
 **Test.** `test_sinter_gets_other_counts_only_under_another_name`.
 

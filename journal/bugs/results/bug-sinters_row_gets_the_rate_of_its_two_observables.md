@@ -1,4 +1,4 @@
-# A row of sinter's gets one observable's rate per round: no fix is possible
+# A row of sinter's gets one observable's rate per round
 
 **Found by** the author of [an earlier fix](../decoding/bug-a_compared_rule_gets_its_own_rate_per_round.md), who listed it as left over.
 
@@ -6,6 +6,11 @@
 
 **Why.** One observable at 4.63e-3 gives the very same row. Its `strong_id` covers the circuit, but is a hash. Any other value would be wrong for that commoner case.
 
-**What is printed.** The table had that value too. It now has only the range, and how to narrow it, wherever another way to fail would move the value out of its own interval. The JSON keeps its `value`, since programs read a number there, and plots keep their marker.
+**Fix.** Wherever another way to fail would move the value out of its own interval, only the range is given, and how to narrow it. At first only the table did so. Now the JSON's `value` is null there, and plots have no marker.
 
-**Tests.** Its script, in `tests/bugs/open`, and `test_the_table_has_no_rate_per_round_that_rests_on_unknown_observables`.
+A sweep of over 256 observables had the same fault, and worse: its interval didn't cover. With 300 that always fail together it gave 0.00640 to 0.00650, for a true 0.008. Only Python knew the rule, and left such points out.
+The rule is now in `error_rate`, for both languages and any number of observables.
+
+**Cost.** A program that reads `value` must allow for null. A point of over 256 observables is saturated once half its shots fail, since one set of them may be a coin's toss.
+
+**Tests.** Its script, `test_the_table_has_no_rate_per_round_that_rests_on_unknown_observables`, `test_a_sweep_of_many_observables_that_fail_together_gives_a_range_that_covers` and `ErrorRate.ObservablesThatWereNotCountedGetARangeForAnyWayToFail`.

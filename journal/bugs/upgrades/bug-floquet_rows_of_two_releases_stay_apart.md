@@ -11,7 +11,7 @@ Version 6 changes no other rule. Their points keep the name and the id of the un
 **What remains.** Nothing in a stored row of 0.3.0 shows that its model was matched, so it keeps its 2 until its workload is run again. That draws no shot if its stop rules are met.
 Until then `analyze` refuses to fit it with files that only earlier releases ran, by `run.json` or by their lack of labels, and doesn't add two users' bare rows of those kinds. That also holds up files that both releases decode alike, and stripped rows, which are the very text of old ones.
 It can't see this in a bare copy of a file whose old rows a later release has labelled, and nor can sinter.
-0.3.0 gave old rows the label of the first run, so that file differs only in hashes and counts from one with two runs of 0.3.0 (`tests/bugs/open/bare_floquet_rows_of_two_releases_stay_apart.py`). Refusing it would refuse the bare rows of every sweep of files that 0.3.0 extended by a distance.
+0.3.0 gave old rows the label of the first run, so that file differs only in hashes and counts from one with two runs of 0.3.0 (`tests/bugs/fixed/bare_floquet_rows_of_two_releases_stay_apart.py`). Refusing it would refuse the bare rows of every sweep of files that 0.3.0 extended by a distance.
 
 **Tests.** `test_rows_of_releases.py`, with the earlier releases' own programs.
 

@@ -34,8 +34,10 @@ std::string rate_cell(const Json& point, const std::string& unit) {
   // A shot's rate is what was counted. It is the step to a round's that fails near saturation.
   const bool has_meaning = flag.empty() || flag == "no errors" || (flag == "saturated" && unit == "shot");
   if (!has_meaning) return unit == "shot" || !point.at("rounds").is_null() ? flag : "-";
-  if (point.at(key).is_null()) return "-";
+  if (point.at(key + "_high").is_null()) return "-";
   const double high = point.at(key + "_high");
+  if (point.at(key).is_null())
+    return fmt::format("{:.2e} to {:.2e}", point.at(key + "_low").get<double>(), high);
   if (flag == "no errors") return fmt::format("< {:.2e}", high);
   return fmt::format("{}{:.2e} ({:.2e} to {:.2e})", is_estimated(point) ? "~" : "",
                      point.at(key).get<double>(), point.at(key + "_low").get<double>(), high);
@@ -184,6 +186,11 @@ std::string points_table(const Json& points) {
       notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
   }
   if (std::ranges::any_of(points, is_estimated)) notes += "~ Estimated by splitting, and not counted.\n";
+  if (std::ranges::any_of(points, [](const Json& point) { return point.contains("unchecked_rounds"); })) {
+    notes +=
+        "Nothing confirms the unchecked_rounds, so they give no rate per round. If they are right, set\n"
+        "trust_rounds = true, or run `seamgrid analyze --trust_rounds` on these results.\n";
+  }
   return aligned(rows) + notes;
 }
 

@@ -119,9 +119,8 @@ double least_per_round(double per_shot, const std::vector<double>& shares, Round
   return std::lerp(likely, std::min(likely, if_none_cancel), doubt);
 }
 
-}  // namespace
-
-ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t observables) {
+/// Takes observables without counts of their own for independent.
+ErrorRate rate_by_counts(const Tally& tally, std::optional<Round> rounds, uint32_t observables) {
   using Flag = ErrorRate::Flag;
   if (tally.shots <= tally.discards) return {Flag::kTooFewShots, {0, 0, 1}};
   const auto shots = static_cast<double>(tally.shots - tally.discards);
@@ -138,6 +137,35 @@ ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t o
   if (rounds && rate.flag != Flag::kSaturated && rate.flag != Flag::kTooFewShots) {
     rate.per_round = {per_round_of_sets(value, shares, *rounds), least_per_round(low, shares, *rounds),
                       most_per_round(high, shares, *rounds)};
+  }
+  return rate;
+}
+
+}  // namespace
+
+ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t observables) {
+  ErrorRate rate = rate_by_counts(tally, rounds, observables);
+  if (observables == 1 || tally.errors == 0 || !tally.observable_errors.empty()) return rate;
+
+  // The most flips cancel if all observables fail together, and the fewest if they fail in random sets.
+  const uint32_t count =
+      observables == 0 ? kMaxCountedObservables : std::min(observables, kMaxCountedObservables);
+  const double share_of_each = 1 / (2 - std::pow(2.0, 1.0 - count));
+  Tally in_random_sets{.shots = tally.shots, .errors = tally.errors, .discards = tally.discards};
+  in_random_sets.observable_errors.assign(count,
+                                          std::ceil(static_cast<double>(tally.errors) * share_of_each));
+  const std::array extremes{rate_by_counts(tally, rounds, 1), rate_by_counts(in_random_sets, rounds, count)};
+  for (const ErrorRate& extreme : extremes) {
+    if (rate.flag == ErrorRate::Flag::kNone && extreme.flag != rate.flag)
+      return {extreme.flag, rate.per_shot};
+  }
+  if (!rate.per_round) return rate;
+  const Estimate likely = rate.per_round_if_independent.emplace(*rate.per_round);
+  for (const ErrorRate& extreme : extremes) {
+    const auto [value, low, high] = extreme.per_round.value_or(likely);
+    rate.per_round->low = std::min(rate.per_round->low, low);
+    rate.per_round->high = std::max(rate.per_round->high, high);
+    rate.has_only_a_range_per_round |= value < likely.low || value > likely.high;
   }
   return rate;
 }

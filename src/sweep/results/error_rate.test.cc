@@ -124,5 +124,23 @@ TEST(ErrorRate, ThePerRoundIntervalCoversAnySetsOfObservables) {
   }
 }
 
+TEST(ErrorRate, ObservablesThatWereNotCountedGetARangeForAnyWayToFail) {
+  Flips any_set;
+  for (uint32_t set = 1; set < 64; ++set) any_set.emplace_back(set, 0.0003);
+  for (const Flips& flips : {Flips{{63, 0.02}}, Flips{{1, 0.01}, {2, 0.01}}, any_set}) {
+    const auto [truth, counted] = exact(flips, 6);
+    EXPECT_FALSE(counted.has_only_a_range_per_round);
+    const Tally tally{.shots = 1000000, .errors = static_cast<uint64_t>(1e6 * counted.per_shot.value)};
+    for (const uint32_t observables : {0U, 6U, kMaxCountedObservables + 1, 100000U}) {
+      const ErrorRate rate = error_rate(tally, 20, observables);
+      EXPECT_LT(rate.per_round.value().low, truth) << observables;
+      EXPECT_GT(rate.per_round.value().high, truth) << observables;
+      EXPECT_TRUE(rate.has_only_a_range_per_round) << observables;
+    }
+  }
+  EXPECT_FALSE(error_rate({.shots = 1000000, .errors = 100}, 20, 300).has_only_a_range_per_round);
+  EXPECT_EQ(error_rate({.shots = 1000, .errors = 900}, 20, 300).flag, Flag::kSaturated);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
 namespace seamgrid {
@@ -25,41 +24,11 @@ std::optional<Tally> tally_of(const std::vector<ShotLabel>& labels, const OwnSho
   if (!ends) return std::nullopt;
   Tally sum;
   for (const auto& [run, end] : *ends) {
-    const auto& [counted, listed, once_listed] = own.at(run);
+    const auto& [counted, listed] = own.at(run);
     if (end != listed.shots && end != counted.shots) return std::nullopt;
     sum += end == listed.shots ? listed : counted;
   }
   return sum;
-}
-
-/// What our rows of a point have said: each gain, each run up to a save, and all runs up to one.
-std::vector<Tally> listed_counts(const OwnShots& own) {
-  std::multimap<uint32_t, const RunShots*> in_order;
-  for (const auto& [label, shots] : own) in_order.emplace(RunIdentity::number_in(label), &shots);
-  std::vector<Tally> counts;
-  Tally before;
-  for (const auto& [number, run] : in_order) {
-    Tally last;
-    const auto add = [&](const auto& saved) {
-      Tally count{saved.shots, saved.errors, saved.discards, saved.seconds};
-      counts.insert(counts.end(), {count, count.since(std::exchange(last, count))});
-      counts.push_back(count += before);
-    };
-    std::ranges::for_each(run->once_listed, add);
-    add(run->listed);
-    add(run->counted);
-    before += last;
-  }
-  std::erase_if(counts, [](const Tally& count) { return count.shots == 0; });
-  return counts;
-}
-
-/// Whether a row has the very counts of `sum`, and its seconds to the digits that sinter keeps. Independent
-/// shots hardly ever do.
-bool repeats(const Tally& row, const Tally& sum) {
-  const double rounding = row.seconds < 1 ? 0.0011 : row.seconds < 10 ? 0.008 : 0.06;
-  return row.shots == sum.shots && row.errors == sum.errors && row.discards == sum.discards &&
-         row.seconds > 0 && std::abs(row.seconds - sum.seconds) <= rounding;
 }
 
 /// Sorts out the rows of one `strong_id`. A row that goes is emptied.
@@ -72,7 +41,6 @@ class PointRows {
     const StatsRow named = StatsRow::of(point, {});
     // Appended rows must be named as those that are there, and rewritten ones are named as the point is now.
     const StatsRow as_listed = rows_.empty() ? named : *rows_.front();
-    leave_out_stripped(own);
     Tally listed;
     std::vector<ShotLabel> labels;
     for (StatsRow* const row : rows_) {
@@ -89,8 +57,8 @@ class PointRows {
       if (ours.empty()) continue;
       if (std::ranges::any_of(ours,
                               [&](const auto& each) { return each.to > own.at(each.run).counted.shots; })) {
-        leave_out(*row,
-                  "more shots of this directory's runs, or of others with their seeds, than tallies.json");
+        table_.leave_out(
+            *row, "more shots of this directory's runs, or of others with their seeds, than tallies.json");
       } else if (theirs.empty() && row->unlabelled_shots() == 0) {
         listed += std::exchange(*row, {}).tally;
         labels.insert(labels.end(), ours.begin(), ours.end());
@@ -98,7 +66,8 @@ class PointRows {
         *row = StatsRow::of(point, row->tally.since(*part), {theirs.begin(), theirs.end()});
         table_.is_clean = false;  // That tally is forgotten as the run goes on.
       } else {
-        leave_out(*row, "others' shots added up with a count of this directory's that it no longer knows");
+        table_.leave_out(*row,
+                         "others' shots added up with a count of this directory's that it no longer knows");
       }
     }
     StatsRow gain = gain_over(listed, labels, point, own);
@@ -109,7 +78,7 @@ class PointRows {
   void leave_out_misnamed() {
     for (StatsRow* const row : rows_) {
       if (!row->is_named_as(*rows_.front()))
-        leave_out(*row, "another decoder or metadata than the row above");
+        table_.leave_out(*row, "another decoder or metadata than the row above");
     }
   }
 
@@ -122,13 +91,32 @@ class PointRows {
       while (added < row->labels.size() && add_if_new(row->labels[added], kept)) ++added;
       if (added == row->labels.size()) continue;
       while (added > 0) kept.erase(row->labels[--added]);
-      leave_out(*row, "shots that the file has twice");
+      table_.leave_out(*row, "shots that the file has twice");
+    }
+  }
+
+  /// Only a sweep draws a sweep's point, and it labels all its shots, so any others may be our own again.
+  /// They stay only if the point's count already has them, as that of a release up to 0.4.0 may.
+  void leave_out_unlabelled(const Tally& counted, const OwnShots& own) {
+    Tally total = sum();
+    total += sum_of(own);
+    if (total.shots == counted.shots && total.errors == counted.errors) return;
+    for (StatsRow* const row : rows_) {
+      if (row->unlabelled_shots() > 0) table_.leave_out(*row, kUnlabelledShots);
     }
   }
 
   Tally sum() const {
     Tally sum;
     for (const StatsRow* const row : rows_) sum += row->tally;
+    return sum;
+  }
+
+  Tally sum_of_labelled_rows() const {
+    Tally sum;
+    for (const StatsRow* const row : rows_) {
+      if (row->unlabelled_shots() == 0) sum += row->tally;
+    }
     return sum;
   }
 
@@ -145,45 +133,6 @@ class PointRows {
     return kept.insert(label).second;
   }
 
-  /// Shots without a label may be ours: if ours have gone from the file, as after `sinter combine
-  /// --strip_custom_counts`, if they repeat a count of ours, alone or with others' rows, or if a crash may
-  /// have cut the row short just before its labels.
-  void leave_out_stripped(const OwnShots& own) {
-    const bool was_listed =
-        std::ranges::any_of(own, [](const auto& run) { return run.second.listed.shots > 0; });
-    const bool is_listed = std::ranges::any_of(rows_, [&](const StatsRow* row) {
-      return std::ranges::any_of(row->labels,
-                                 [&](const ShotLabel& label) { return own.contains(label.run); });
-    });
-    const auto is_bare = [](const StatsRow* row) { return row->unlabelled_shots() > 0; };
-    if (std::ranges::none_of(rows_, is_bare)) return;
-    const std::vector<Tally> ours = listed_counts(own);
-    const std::multimap<uint64_t, Tally> theirs = others_counts(own);
-    for (StatsRow* const row : rows_) {
-      const bool may_be_cut = table_.ends_in_mid_row && row == &table_.rows.back() && row->counts.empty();
-      const auto is_in_row = [&](const Tally& count) {
-        const auto [first, end] = theirs.equal_range(row->tally.shots - count.shots);
-        return std::any_of(first, end,
-                           [&](auto other) { return repeats(row->tally, other.second += count); });
-      };
-      if (is_bare(row) && ((was_listed && !is_listed) || may_be_cut || std::ranges::any_of(ours, is_in_row)))
-        leave_out(*row, "shots without a label, which may be this directory's own");
-    }
-  }
-
-  /// By their shots: none of others' rows, each one, and all down to each.
-  std::multimap<uint64_t, Tally> others_counts(const OwnShots& own) const {
-    std::multimap<uint64_t, Tally> counts{{0, {}}};
-    Tally sum;
-    for (const StatsRow* const row : rows_) {
-      if (std::ranges::any_of(row->labels, [&](const ShotLabel& label) { return own.contains(label.run); }))
-        continue;
-      sum += row->tally;
-      counts.insert({{row->tally.shots, row->tally}, {sum.shots, sum}});
-    }
-    return counts;
-  }
-
   StatsRow gain_over(const Tally& listed, const std::vector<ShotLabel>& labels, const SweepPoint& point,
                      const OwnShots& own) {
     const Tally counted = sum_of(own);
@@ -195,11 +144,6 @@ class PointRows {
     }
     table_.is_clean &= ends && counted.includes(listed) && gained.size() <= kMostLabelsInARow;
     return StatsRow::of(point, counted.since(listed), std::move(gained));
-  }
-
-  void leave_out(StatsRow& row, std::string_view what) {
-    table_.leave_out(fmt::format("has a row of the point {:.16} with {}", row.strong_id, what));
-    row = {};
   }
 
   StatsTable& table_;
@@ -223,7 +167,7 @@ std::vector<StatsRow> own_rows(const SweepPoint& point, const OwnShots& own) {
   return rows;
 }
 
-Listing listing_of(StatsTable table, const Tallies& tallies) {
+Listing listing_of(StatsTable table, const Tallies& tallies, Labels labels) {
   std::map<std::string, std::vector<StatsRow*>> by_id;
   for (const auto& [strong_id, point] : tallies.points) by_id[strong_id];
   for (StatsRow& row : table.rows) by_id[row.strong_id].push_back(&row);
@@ -235,18 +179,19 @@ Listing listing_of(StatsTable table, const Tallies& tallies) {
     if (point == tallies.points.end()) {
       rows.leave_out_misnamed();
       rows.leave_out_copies();
-      listing.others[strong_id] = rows.sum();
+      listing.others[strong_id] = rows.sum_of_labelled_rows();
       continue;
     }
     const OwnShots& own = tallies.own_of(strong_id);
     gains += rows.take_out(point->second, own);
     rows.leave_out_copies();
+    if (labels == Labels::kRequired) rows.leave_out_unlabelled(point->second.tally, own);
     listing.others[strong_id] = rows.sum();
     for (const StatsRow& row : own_rows(point->second, own)) listing.whole += row.line();
   }
   for (const StatsRow& row : table.rows) listing.whole += row.line();
   if (table.is_clean) listing.gains = std::move(gains);
-  listing.left_out = std::move(table.left_out);
+  listing.left_out = first_few(table.left_out);
   return listing;
 }
 

@@ -227,7 +227,7 @@ TEST_F(Out, KeepsOthersRowsAsASpreadsheetSavesThem) {
 TEST_F(Out, AddsAColleaguesRowsOfTheSamePointOnce) {
   extend(100);
   const Tally theirs{.shots = 50, .errors = 9, .observable_errors = {4, 0, 6}};
-  write("stats.csv", read("stats.csv") + StatsRow::of(point, theirs).line());
+  write("stats.csv", read("stats.csv") + StatsRow::of(point, theirs, {ShotLabel::of("bob", 0, 50)}).line());
   EXPECT_EQ(extend(0), 150);
   EXPECT_EQ(extend(0), 150);
   EXPECT_EQ(listed(), (Tally{.shots = 150, .errors = 19, .observable_errors = {4, 0, 6}}));
@@ -282,7 +282,7 @@ TEST_F(Out, TakesInOthersRowsThoughOurLastSaveDidNotReachTheFile) {
   extend(100);
   const std::string before = read("stats.csv");
   extend(100);
-  const std::string stale = before + row_of("", 30);
+  const std::string stale = before + row_of("bob", 30);
   write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(stale), path);
   EXPECT_EQ(extend(0), 230);
 }
@@ -320,12 +320,12 @@ TEST_F(Out, AHugeFileIsMergedWhileItRuns) {
 
 TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
   fetch({1000});
-  overwrite(read("stats.csv") + row_of("", 50));
+  overwrite(read("stats.csv") + row_of("bob", 50));
   fetch({1000});
   EXPECT_EQ(listed().shots, 1050);
   fetch({2000});
   EXPECT_EQ(listed().shots, 2050);
-  overwrite(header + row_of("", 1050) + read("stats.csv").substr(header.size()));
+  overwrite(header + row_of("cy", 1050) + read("stats.csv").substr(header.size()));
   fetch({2000});
   EXPECT_EQ(listed().shots, 3100) << "a row above ours is as long as ours was a save ago";
 }
@@ -361,7 +361,7 @@ TEST_F(Out, AFetchKeepsCombinedRowsAsTheJobGoesOn) {
   fetch({500});
   overwrite(combined(read("stats.csv") + row_of("bob", 50)));
   fetch({1000});
-  overwrite(combined(read("stats.csv") + row_of("", 1000)));
+  overwrite(combined(read("stats.csv") + row_of("cy", 1000)));
   fetch({1000, 3000});
   EXPECT_EQ(listed(), (Tally{.shots = 4050, .errors = 510}));
   EXPECT_FALSE(has_file_aside());
@@ -435,6 +435,9 @@ TEST_F(Out, SetsAsideRowsThatMayHaveItsOwnShots) {
                          combined(header + row_of("1.1", 60) + bobs),
                          own + row_of("1.1", 200),
                          own + cut_before_labels,
+                         own + combined(own + bobs, /*strips=*/true).substr(header.size()),
+                         combined(own + row_of("", 50)),
+                         own + row_of("", 1),
                          own + combined(bobs + bobs).substr(header.size())};
   for (const std::string& text : texts) {
     overwrite(text);
@@ -443,6 +446,42 @@ TEST_F(Out, SetsAsideRowsThatMayHaveItsOwnShots) {
     EXPECT_EQ(read("unread-stats.csv"), text);
     std::filesystem::remove(path / "unread-stats.csv");
   }
+}
+
+TEST_F(Out, KeepsBareRowsThatAnEarlierReleaseHadCountedButTakesNoMore) {
+  {
+    OutDirectory out(path);
+    Tallies tallies;
+    extend(out, tallies, 100);
+    tallies.points.at("a").tally += {.shots = 50, .errors = 10};
+    out.write_tallies(tallies);
+  }
+  overwrite(read("stats.csv") + row_of("", 50));
+  EXPECT_EQ(extend(100), 250);
+  overwrite(combined(read("stats.csv")));
+  EXPECT_EQ(extend(100), 350);
+  EXPECT_FALSE(has_file_aside());
+  overwrite(read("stats.csv") + row_of("", 50));
+  EXPECT_EQ(extend(0), 300);
+  EXPECT_TRUE(has_file_aside());
+}
+
+TEST_F(Out, ANewPointStartsFromNoRowWithoutALabel) {
+  OutDirectory(path).write_tallies({});
+  write("stats.csv", header + row_of("", 900) + row_of("bob", 50));
+  Tallies tallies = OutDirectory(path).read_tallies();
+  tallies.add_points({point});
+  EXPECT_EQ(tallies.points.at("a").tally.shots, 50);
+  EXPECT_EQ(extend(100), 150);
+  EXPECT_THAT(read("unread-stats.csv"), HasSubstr(row_of("", 900)));
+}
+
+TEST_F(Out, NamesTheLineOfEachRowThatItLeavesOut) {
+  extend(100);
+  overwrite(read("stats.csv") + foreign + row_of("", 50) + "5,6,0,0,d,z,{},\n");
+  const std::string why = read_listing(path).left_out;
+  EXPECT_THAT(why, HasSubstr("in line 4, with shots without a label"));
+  EXPECT_THAT(why, HasSubstr("in line 5: its 6 errors and 0 discards are more than its 5 shots"));
 }
 
 TEST_F(Out, CountsRightWhereverACrashCutsAnAppendedRow) {
@@ -554,7 +593,7 @@ TEST_F(Out, KeepsOthersRowsWhateverTheColumns) {
   const std::string saved =
       "note,errors,shots,discards,seconds,decoder,strong_id,json_metadata,custom_counts\n"
       "mine,10,100,0,0,seamgrid-plain-9,a,{},\"{\"\"run:1.1:0-100\"\":100}\"\n"
-      "\"Bob's, from May\",1,50,0,0,seamgrid-plain-9,a,{}\n"
+      "\"Bob's, from May\",1,50,0,0,seamgrid-plain-9,a,{},\"{\"\"run:bob:0-50\"\":50}\"\n"
       ",,,,,,,\n"
       "a row that was cut,7\n"
       ",7,500,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\"\n";
@@ -566,7 +605,7 @@ TEST_F(Out, KeepsOthersRowsWhateverTheColumns) {
 
 TEST_F(Out, ReadsAppendedRowsByTheirOwnHeader) {
   extend(100);
-  overwrite(read("stats.csv") + "note," + header + "Bob's," + row_of("", 50));
+  overwrite(read("stats.csv") + "note," + header + "Bob's," + row_of("bob", 50));
   EXPECT_EQ(extend(0), 150);
   EXPECT_EQ(listed(), (Tally{.shots = 150, .errors = 20}));
 }
@@ -671,7 +710,7 @@ TEST_F(Out, ABareCopyFromMidRunIsSetAsideThoughOthersRowsAreInIt) {
       if (save > 2) overwrite(read("stats.csv") + row_of(fmt::format("9.{}", save), 55));
     }
   }
-  const std::string independent = StatsRow::of(point, {.shots = 300, .errors = 31, .seconds = 1.4}).line();
+  const std::string independent = row_of("bob", 300);
   overwrite(read("stats.csv") + copies + independent);
   EXPECT_EQ(extend(0), 2100 + 4 * 55 + 300);
 }
@@ -709,7 +748,7 @@ TEST_F(Out, ABareCopyOfACountOfItsOwnIsSetAside) {
     extend(out, tallies, uint64_t{100} * run.number);
     copies += combined(read("stats.csv"), /*strips=*/true).substr(header.size());
   }
-  const std::string independent = StatsRow::of(point, {.shots = 900, .errors = 90, .seconds = 0.51}).line();
+  const std::string independent = row_of("bob", 900);
   overwrite(read("stats.csv") + copies + independent);
   EXPECT_EQ(extend(out, tallies, 0), 3000 + 900);
   EXPECT_TRUE(has_file_aside());

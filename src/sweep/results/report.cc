@@ -143,6 +143,7 @@ Json points_json(const Tallies& tallies) {
     const bool has_none = rate.flag == ErrorRate::Flag::kTooFewRuns;
     add_estimate(row, "per_shot", has_none ? std::nullopt : std::optional(rate.per_shot));
     add_estimate(row, "per_round", rate.per_round);
+    if (rate.has_only_a_range_per_round) row["per_round"] = nullptr;
     for (const auto& [decoder, counts] : point->tally.versus) {
       Json& rivalry = row["versus"][decoder];
       for (size_t i = 0; i < counts.size(); ++i) rivalry[std::string(kRivalryParts[i])] = counts[i];

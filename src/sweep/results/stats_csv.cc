@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <optional>
+#include <span>
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "base/printable.h"
 
@@ -27,12 +30,14 @@ std::string csv_field(std::string_view text) {
   return quoted + '"';
 }
 
-/// Without their quotes, as Python's `csv` reads them. None if it would fail, or read on into the next line.
+/// Without their quotes, as Python's `csv` reads them. Throws `Error` if it would fail, or read on into the
+/// next line.
 std::vector<std::string> fields_of(std::string_view line) {
   std::vector<std::string> fields(1);
   bool quoted = false;
   for (size_t i = 0; i < line.size(); ++i) {
-    if (line[i] == '\0' || line[i] == '\r') return {};
+    if (line[i] == '\0') throw Error("it has a zero byte");
+    if (line[i] == '\r') throw Error("it has a carriage return before its end");
     if (line[i] == '"' && quoted) {
       quoted = line.substr(i).starts_with("\"\"");
       if (quoted) fields.back() += line[++i];
@@ -44,13 +49,18 @@ std::vector<std::string> fields_of(std::string_view line) {
       fields.back() += line[i];
     }
   }
-  if (quoted) fields.clear();
+  if (quoted) throw Error("a quotation mark is never closed, as in a row that was cut short");
   return fields;
 }
 
+const std::vector<std::string>& sinters_columns() {
+  static const std::vector<std::string> names = fields_of(kStatsHeader);
+  return names;
+}
+
 std::string_view unpadded(std::string_view text) {
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
-  return text.substr(0, text.find_last_not_of(' ') + 1);
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t")));
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
 }
 
 template <class Number>
@@ -111,17 +121,18 @@ void read_rivalry(std::string_view key, uint64_t count, Tally& tally) {
   tally.add_rivalry(std::string(key.substr(0, colon)), counts);
 }
 
-/// Its labels may name up to `unlabelled` shots.
-bool read_counts(StatsRow& row, uint64_t unlabelled) {
-  if (row.counts.empty()) return true;
+/// Its labels may name up to `unlabelled` shots. Throws `Error` with what is wrong.
+void read_counts(StatsRow& row, uint64_t unlabelled) {
+  if (row.counts.empty()) return;
   const Json counts = python_json(row.counts);
-  if (!counts.is_object()) return false;
+  if (!counts.is_object()) throw Error("its custom_counts are no JSON object");
   for (const auto& [key, value] : counts.items()) {
-    if (!value.is_number_integer()) return false;
+    if (!value.is_number_integer()) throw Error("its custom count '{:.60}' is no whole number", key);
     if (!value.is_number_unsigned() || key.empty()) continue;
     const uint64_t count = value;
     if (std::optional<ShotLabel> label = label_of(key, count)) {
-      if (count < label->to - label->from || count > unlabelled) return false;
+      if (count < label->to - label->from) throw Error("its label '{:.60}' counts only {} shots", key, count);
+      if (count > unlabelled) throw Error("its labels count more than its {} shots", row.tally.shots);
       unlabelled -= count;
       row.labels.push_back(std::move(*label));
     } else if (key.starts_with(kVersus)) {
@@ -134,7 +145,6 @@ bool read_counts(StatsRow& row, uint64_t unlabelled) {
       row.tally.add_to_gap_bin(gap_bin(number), {count, key[0] == 'E' ? count : 0});
     }
   }
-  return true;
 }
 
 bool is_too_long(const std::string& field) { return field.size() >= kLongestField; }
@@ -146,27 +156,6 @@ constexpr size_t kRowMarkDigits = 16;
 std::string mark_of(const StatsRow& line) {
   const size_t at = line.counts.find(fmt::format("\"{}", kRowMark));
   return at == std::string::npos ? "" : line.counts.substr(at + 1, kRowMark.size() + kRowMarkDigits);
-}
-
-/// `fields` are by `Column`.
-std::optional<StatsRow> row_of(std::vector<std::string> fields) {
-  if (std::any_of(fields.begin(), fields.begin() + kCounts, is_too_long)) return std::nullopt;
-  StatsRow row{.decoder = std::move(fields[kDecoder]),
-               .strong_id = std::move(fields[kId]),
-               .metadata = std::move(fields[kMetadata]),
-               .seconds = std::string(unpadded(fields[kSeconds])),
-               .counts = std::move(fields[kCounts])};
-  Tally& tally = row.tally;
-  const bool has_numbers =
-      read_number(fields[kShots], tally.shots) && read_number(fields[kErrors], tally.errors) &&
-      read_number(fields[kDiscards], tally.discards) && read_number(row.seconds, tally.seconds) &&
-      tally.seconds >= 0 && tally.errors <= tally.shots && tally.discards <= tally.shots - tally.errors;
-  const bool goes_on = tally.shots == 0 && !mark_of(row).empty();
-  if (!has_numbers || !is_utf8(row.decoder) || !is_utf8(row.strong_id) ||
-      python_json(row.metadata).is_discarded() || !read_counts(row, goes_on ? UINT64_MAX : tally.shots)) {
-    return std::nullopt;
-  }
-  return row;
 }
 
 /// Its `custom_counts`, for its first line and for any that carry on its labels.
@@ -187,6 +176,60 @@ std::vector<std::string> counts_by_line(const StatsRow& row) {
     texts.push_back(line.dump());
   }
   return texts;
+}
+
+/// `fields` are by `Column`. Throws `Error` with what is wrong.
+Tally numbers_in(const std::vector<std::string>& fields) {
+  const auto count_of = [&](Column column, std::string_view name) {
+    uint64_t count = 0;
+    if (!read_number(fields[column], count))
+      throw Error("its {}, '{:.40}', are no whole number of 0 or more", name, unpadded(fields[column]));
+    return count;
+  };
+  Tally tally{.shots = count_of(kShots, "shots"),
+              .errors = count_of(kErrors, "errors"),
+              .discards = count_of(kDiscards, "discards")};
+  if (!read_number(fields[kSeconds], tally.seconds) || std::isnan(tally.seconds) || tally.seconds < 0)
+    throw Error("its seconds, '{:.40}', are no number of 0 or more", unpadded(fields[kSeconds]));
+  if (tally.errors > tally.shots || tally.discards > tally.shots - tally.errors) {
+    throw Error("its {} errors and {} discards are more than its {} shots", tally.errors, tally.discards,
+                tally.shots);
+  }
+  return tally;
+}
+
+/// Puts a line's fields in the order of `Column`. Throws `Error` with what is wrong.
+std::vector<std::string> by_column(std::vector<std::string> given, const std::vector<std::string>& header) {
+  const auto refuse = [&](std::string_view cause) {
+    throw Error("it has {} fields for {} columns, as if {}", given.size(), header.size(), cause);
+  };
+  if (given.size() > header.size()) refuse("two rows ran together, or quotation marks were lost");
+  std::vector<std::string> fields(kColumns);
+  for (size_t i = 0; i < header.size(); ++i) {
+    const size_t column = std::ranges::find(sinters_columns(), header[i]) - sinters_columns().begin();
+    if (column < kColumns && i < given.size()) fields[column] = std::move(given[i]);
+    if (column < kCounts && i >= given.size()) refuse("it was cut short");
+  }
+  return fields;
+}
+
+/// `fields` are by `Column`. Throws `Error` with what is wrong.
+StatsRow row_of(std::vector<std::string> fields) {
+  const bool has_long_field = std::any_of(fields.begin(), fields.begin() + kCounts, is_too_long);
+  StatsRow row{.tally = numbers_in(fields),
+               .decoder = std::move(fields[kDecoder]),
+               .strong_id = std::move(fields[kId]),
+               .metadata = std::move(fields[kMetadata]),
+               .seconds = std::string(unpadded(fields[kSeconds])),
+               .counts = std::move(fields[kCounts])};
+  if (!is_utf8(row.decoder + ',' + row.strong_id + ',' + row.metadata)) throw Error("its text is not UTF-8");
+  if (unpadded(row.strong_id).empty()) throw Error("its strong_id is empty");
+  if (python_json(row.metadata).is_discarded()) throw Error("its json_metadata is no JSON");
+  const bool goes_on = row.tally.shots == 0 && !mark_of(row).empty();
+  read_counts(row, goes_on ? UINT64_MAX : row.tally.shots);
+  if (has_long_field || (is_too_long(row.counts) && std::ranges::any_of(counts_by_line(row), is_too_long)))
+    throw Error("a field has {} bytes or more, which sinter can't read", kLongestField);
+  return row;
 }
 
 /// False if the row has them already, or has too few shots for them.
@@ -214,7 +257,8 @@ void join_lines(StatsTable& table, const std::vector<StatsRow>& rests) {
       return add_labels(*row, rest);
     };
     if (std::ranges::none_of(by_mark[mark_of(rest)], takes))
-      table.leave_out(fmt::format("has labels of the point {:.16} without their row", rest.strong_id));
+      table.leave_out(fmt::format("has labels of the point {:.16} without their row, in line {}",
+                                  rest.strong_id, rest.line_number));
   }
 }
 
@@ -286,9 +330,22 @@ std::string StatsRow::line() const {
   return text;
 }
 
+std::string first_few(const std::vector<std::string>& reasons) {
+  constexpr size_t kMostNamed = 3;
+  const size_t named = std::min(reasons.size(), kMostNamed);
+  const std::string rest = named < reasons.size() ? fmt::format("; and {} more", reasons.size() - named) : "";
+  return printable(fmt::format("{}{}", fmt::join(std::span(reasons).first(named), "; and it "), rest));
+}
+
 void StatsTable::leave_out(std::string_view why) {
   is_clean = false;
-  if (left_out.empty()) left_out = printable(why);
+  left_out.emplace_back(why);
+}
+
+void StatsTable::leave_out(StatsRow& row, std::string_view what) {
+  const std::string where = row.line_number == 0 ? "" : fmt::format(", in line {},", row.line_number);
+  leave_out(fmt::format("has a row of the point {:.16}{} with {}", row.strong_id, where, what));
+  row = {};
 }
 
 StatsTable parse_stats(std::string_view text) {
@@ -297,45 +354,41 @@ StatsTable parse_stats(std::string_view text) {
     text.remove_prefix(kByteOrderMark.size());
     table.is_clean = false;
   }
-  const std::vector<std::string> sinters = fields_of(kStatsHeader);
-  std::vector<std::string> header = sinters;
+  std::vector<std::string> header = sinters_columns();
   size_t headers = 0;
   std::vector<StatsRow> rests;
   for (size_t number = 1; !text.empty(); ++number) {
     std::string_view line = text.substr(0, text.find('\n'));
-    const bool has_newline = line.size() < text.size();
-    text.remove_prefix(line.size() + has_newline);
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
     if (line.ends_with('\r')) line.remove_suffix(1);
     if (line.find_first_not_of(", ") == std::string::npos) {  // A spreadsheet saves an empty row as commas.
       table.is_clean &= line.empty() && headers > 0;
       continue;
     }
-    std::vector<std::string> given = fields_of(line);
-    if (std::vector<std::string> names = header_of(given); !names.empty()) {
-      header = std::move(names);
-      ++headers;
-      if (header != sinters) table.leave_out("has other columns than sinter's");
+    StatsRow row;
+    try {
+      std::vector<std::string> given = fields_of(line);
+      if (std::vector<std::string> names = header_of(given); !names.empty()) {
+        header = std::move(names);
+        ++headers;
+        if (header != sinters_columns()) table.leave_out("has other columns than sinter's");
+        continue;
+      }
+      row = row_of(by_column(std::move(given), header));
+    } catch (const Error& error) {
+      table.damage.push_back(
+          fmt::format("has a row that can't be read, in line {}: {}", number, error.what()));
+      table.leave_out(table.damage.back());
       continue;
     }
-    table.is_clean &= headers > 0;
-    std::vector<std::string> fields(kColumns);
-    for (size_t i = 0; i < std::min(header.size(), given.size()); ++i) {
-      const auto name = std::ranges::find(sinters, header[i]);
-      if (name != sinters.end()) fields[name - sinters.begin()] = std::move(given[i]);
-    }
-    std::optional<StatsRow> row = given.size() <= header.size() ? row_of(std::move(fields)) : std::nullopt;
-    if (!row || (is_too_long(row->counts) && std::ranges::any_of(counts_by_line(*row), is_too_long))) {
-      table.leave_out(fmt::format("has a row that can't be read, in line {}", number));
+    row.line_number = number;
+    table.is_clean &= headers > 0 && !is_too_long(row.counts);
+    if (row.tally.shots == 0 && !row.labels.empty()) {
+      rests.push_back(std::move(row));
       continue;
     }
-    table.is_clean &= !is_too_long(row->counts);
-    if (row->tally.shots == 0 && !row->labels.empty()) {
-      rests.push_back(std::move(*row));
-      continue;
-    }
-    if (header == sinters && !is_too_long(row->counts)) row->as_read = line;
-    table.rows.push_back(std::move(*row));
-    table.ends_in_mid_row = !has_newline;
+    if (header == sinters_columns() && !is_too_long(row.counts)) row.as_read = line;
+    table.rows.push_back(std::move(row));
   }
   join_lines(table, rests);
   table.is_clean &= headers == 1;

@@ -34,10 +34,11 @@ struct StatsRow {
   std::vector<ShotLabel> labels;  ///< Invariant: their shots add up to no more than the tally's.
   std::string decoder;
   std::string strong_id;
-  std::string metadata;  ///< As JSON.
-  std::string seconds;   ///< As written.
-  std::string counts;    ///< The same, of `custom_counts`.
-  std::string as_read;   ///< Its line, if that had sinter's columns and nothing has changed since.
+  std::string metadata;    ///< As JSON.
+  std::string seconds;     ///< As written.
+  std::string counts;      ///< The same, of `custom_counts`.
+  std::string as_read;     ///< Its line, if that had sinter's columns and nothing has changed since.
+  size_t line_number = 0;  ///< 0 if it wasn't read from a file.
 
   static StatsRow of(const SweepPoint& point, const Tally& tally, std::vector<ShotLabel> labels = {});
   uint64_t unlabelled_shots() const;
@@ -48,17 +49,23 @@ struct StatsRow {
   std::string line() const;
 };
 
+/// Joins the first few reasons, and counts the rest.
+std::string first_few(const std::vector<std::string>& reasons);
+
 /// All that can be read of a stats.csv.
 struct StatsTable {
   std::vector<StatsRow> rows;
   /// Whether the file has one header, sinter's, and then only these rows and empty lines.
   bool is_clean = true;
-  /// Why the file has something that these rows lack, or "". It follows the file's name in a sentence.
-  std::string left_out;
-  bool ends_in_mid_row = false;  ///< The last of `rows` has no newline.
+  /// Each thing that the file has and these rows lack, in words that follow the file's name in a sentence.
+  std::vector<std::string> left_out;
+  /// Those of `left_out` that are lines which can't be read.
+  std::vector<std::string> damage;
 
-  /// Notes the first reason. The file can't be appended to from then on.
+  /// The file can't be appended to from then on.
   void leave_out(std::string_view why);
+  /// Empties the row. `what` is what it has that can't be counted.
+  void leave_out(StatsRow& row, std::string_view what);
 };
 
 /// Takes any text. Rows are read by the last header above them.

@@ -92,11 +92,8 @@ void StoredTallies::label_rows(StatsTable& table) const {
     if (foreign > added.shots) written = {};  // They only happen to have our counts.
     for (StatsRow* const row : written) *row = {};
     for (StatsRow* const row : rows) {
-      if (row->unlabelled_shots() == 0 || !(written.empty() || is_fetched_gain(*row))) continue;
-      table.leave_out(fmt::format(
-          "has a row of the point {:.16} with shots without a label, which may be this directory's own",
-          strong_id));
-      *row = {};
+      if (row->unlabelled_shots() > 0 && (written.empty() || is_fetched_gain(*row)))
+        table.leave_out(*row, kUnlabelledShots);
     }
     std::ranges::move(own_rows(point, own), std::back_inserter(labelled));
     labelled.push_back(StatsRow::of(point, added));
@@ -104,13 +101,12 @@ void StoredTallies::label_rows(StatsTable& table) const {
   }
   std::erase_if(table.rows, [](const StatsRow& row) { return row.seconds.empty(); });
   table.rows.insert(table.rows.begin(), labelled.begin(), labelled.end());
-  table.ends_in_mid_row = false;  // The earlier release's rows had no labels to lose.
 }
 
 Listing StoredTallies::listing(std::string_view stats) const {
   StatsTable table = parse_stats(stats);
   if (is_unlabelled()) label_rows(table);
-  return listing_of(std::move(table), tallies_);
+  return listing_of(std::move(table), tallies_, is_unlabelled() ? Labels::kOptional : Labels::kRequired);
 }
 
 Listing read_listing(const Path& directory) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
 #include <set>
 
 namespace seamgrid {
@@ -44,24 +43,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwedShots, strong_id, place, err
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots, owed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
 
-void to_json(nlohmann::json& json, const BareCount& count) {
-  json = {count.shots, count.errors, count.discards, std::round(count.seconds * 1e4) / 1e4};
-}
-
-void from_json(const nlohmann::json& json, BareCount& count) {
-  count = {json.at(0), json.at(1), json.at(2), json.at(3)};
-}
-
 void to_json(nlohmann::json& json, const RunShots& shots) {
   json["counted"] = shots.counted;
   if (shots.listed != shots.counted) json["listed"] = shots.listed;
-  if (!shots.once_listed.empty()) json["once_listed"] = shots.once_listed;
 }
 
 void from_json(const nlohmann::json& json, RunShots& shots) {
   json.at("counted").get_to(shots.counted);
   shots.listed = json.value("listed", shots.counted);
-  shots.once_listed = json.value("once_listed", std::vector<BareCount>());
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams, own)
@@ -120,19 +109,7 @@ Tally sum_of(const OwnShots& own) {
 }
 
 void note_listed(OwnShots& own) {
-  constexpr size_t kMostKept = 200;  // No sweep lists that often, but a job may be fetched more.
-  const auto has_gained = [](const auto& run) { return run.second.counted.shots > run.second.listed.shots; };
-  const bool some_have_gained = std::ranges::any_of(own, has_gained);
-  for (auto& run : own) {
-    auto& [counted, listed, once_listed] = run.second;
-    if (has_gained(run) && listed.shots > 0) {
-      if (once_listed.size() >= kMostKept) once_listed.erase(once_listed.begin());
-      once_listed.push_back({listed.shots, listed.errors, listed.discards, listed.seconds});
-    } else if (some_have_gained) {
-      once_listed.clear();
-    }
-    listed = counted;
-  }
+  for (auto& [run, shots] : own) shots.listed = shots.counted;
 }
 
 const OwnShots& Tallies::own_of(const std::string& strong_id) const {

@@ -64,21 +64,11 @@ struct OpenStream {
   Tally counted;       ///< What the point's tally already holds of this stream.
 };
 
-/// What a row says without its `custom_counts`.
-struct BareCount {
-  uint64_t shots = 0;
-  uint64_t errors = 0;
-  uint64_t discards = 0;
-  double seconds = 0;
-};
-
 /// What one run has counted for one point.
 struct RunShots {
   Tally counted;
   /// That, when stats.csv was last brought up to date. It is what `sinter combine` may have added to others'.
   Tally listed;
-  /// What `listed` was before, if this is the point's latest run. A user may hold a copy of any.
-  std::vector<BareCount> once_listed;
 };
 
 /// A point's shots, by `RunIdentity::label`.

@@ -1,4 +1,7 @@
-"""A row of sinter's gets the rate per round of its two observables, though it doesn't say how many it has."""
+"""A row of sinter's that doesn't say how many observables it has gets no wrong rate per round.
+
+It gets a range that covers the rate of its two. CONTROL=1 says how many.
+"""
 
 import json
 import os
@@ -12,4 +15,6 @@ row = sinter.TaskStats("a", "x", metadata, shots=SHOTS, errors=round(SHOTS * (1 
 (TMP / "a.csv").write_text(f"{sinter.CSV_HEADER}\n{row.to_csv_line()}\n")
 (point,) = json.loads(command("analyze", "a.csv", "--json").stdout)["points"]
 truth = 1 - (1 - FLIP) ** 2
-assert abs(point["per_round"]["value"] / truth - 1) < 0.01, f"{point['per_round']} for {truth}"
+value, low, high = (point["per_round"][key] for key in ("value", "low", "high"))
+assert low < truth < high, f"{point['per_round']} for {truth}"
+assert value is None or abs(value / truth - 1) < 0.01, f"{point['per_round']} for {truth}"
