@@ -2,6 +2,8 @@
 
 import os
 import pickle
+import re
+import resource
 import subprocess
 import sys
 import warnings
@@ -9,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise, product
 from pathlib import Path
 
@@ -19,7 +21,7 @@ import stim
 from numpy.typing import NDArray
 
 from seamgrid.__main__ import PROGRAM, environment
-from seamgrid._core import Error
+from seamgrid._core import Error, usable_cores, usable_memory
 from seamgrid._points import MOST_COUNTED_OBSERVABLES
 from seamgrid._tasks import Entry, rule_of
 from seamgrid.circuits import error_model
@@ -29,6 +31,10 @@ from seamgrid.sinter import SinterDecoder, _UnderFormerName
 _BATCH_BYTES = 1 << 22
 # A worker takes about this long to start, so each gets shots that took the sweep at least as long.
 _LEAST_SECONDS = 0.5
+# The first worker takes this many shots alone, to show how much memory each needs for its models.
+_TRIAL_SHOTS = 16
+_BYTES_FOR_BATCHES = 16 * _BATCH_BYTES  # What full batches add to that: a decoder may unpack their bits.
+_SHARE_OF_MEMORY = 0.5  # For all workers. The rest is for the caller, and others in its container.
 _CANT_LOAD = 97  # A worker's exit status.
 
 _Decoders = Mapping[str, sinter.Decoder]
@@ -98,6 +104,7 @@ class _Counts:
     errors: int = 0  # Of the sweep's own rule.
     versus: dict[str, Counter[str]] = field(default_factory=dict)  # By decoder.
     failures: dict[str, str] = field(default_factory=dict)  # Likewise.
+    peak_bytes: int = 0  # Of a worker, with the program that drew its shots.
 
 
 @dataclass(frozen=True)
@@ -206,11 +213,14 @@ def _count(row: sinter.TaskStats, entry: Entry, folder: Path, seed: int, others:
     def share(first: int, end: int) -> _Share:
         return _Share(entry, others, [*redraw, f"--first={first}", f"--shots={end - first}"])
 
-    if (parts := min(len(os.sched_getaffinity(0)), 1 + int(row.seconds / _LEAST_SECONDS))) > 1:
+    most = min(usable_cores(), 1 + int(row.seconds / _LEAST_SECONDS), row.shots - _TRIAL_SHOTS)
+    if most > 1:
         with suppress(_LocalDecoderError):
-            return _count_all(
-                [share(*ends) for ends in pairwise(row.shots * part // parts for part in range(parts + 1))]
-            )
+            (trial,) = _count_all([share(0, _TRIAL_SHOTS)])
+            room = int(_SHARE_OF_MEMORY * usable_memory()) // (trial.peak_bytes + _BYTES_FOR_BATCHES)
+            parts = max(min(most, room), 1)
+            ends = (_TRIAL_SHOTS + (row.shots - _TRIAL_SHOTS) * part // parts for part in range(parts + 1))
+            return [trial, *_count_all([share(*each) for each in pairwise(ends)])]
     return [share(0, row.shots).count()]
 
 
@@ -236,6 +246,12 @@ def with_others(
     return row.with_edits(custom_counts=counts)
 
 
+def _peak_bytes() -> int:
+    """Of this process and its largest child. `getrusage` would give this one its parent's peak."""
+    (own_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
+    return 1024 * (int(own_kib) + resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+
+
 if __name__ == "__main__":
     with os.fdopen(os.dup(1), "wb") as results:
         os.dup2(2, 1)  # A decoder may print.
@@ -243,4 +259,4 @@ if __name__ == "__main__":
             given = pickle.loads(sys.stdin.buffer.read())
         except Exception:
             sys.exit(_CANT_LOAD)
-        pickle.dump(given.count(), results)
+        pickle.dump(replace(given.count(), peak_bytes=_peak_bytes()), results)

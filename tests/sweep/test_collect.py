@@ -116,7 +116,7 @@ def test_a_job_counts_what_a_sweep_does(cluster_file: Path) -> None:
 
 def test_decoders_get_the_same_shots_and_copies_never_disagree(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("seamgrid._versus._LEAST_SECONDS", 1e-9)
-    monkeypatch.setattr("os.sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr("seamgrid._versus.usable_cores", lambda: 2)
     mask = np.packbits(np.arange(CIRCUIT.num_detectors) == 20, bitorder="little")
     copies = {"copy": SinterDecoder(rule="correlated"), "plain copy": SinterDecoder(rule="plain")}
     first, *others = seamgrid.collect(

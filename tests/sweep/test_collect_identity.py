@@ -50,7 +50,7 @@ def is_near(count: int, shots: int, rate: float) -> bool:
 @pytest.fixture
 def with_workers(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("seamgrid._versus._LEAST_SECONDS", 1e-9)
-    monkeypatch.setattr("os.sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr("seamgrid._versus.usable_cores", lambda: 2)
 
 
 @pytest.mark.filterwarnings("ignore:.* has only")
