@@ -308,7 +308,9 @@ def test_layouts_with_their_own_counts_of_qubits_get_the_fits_of_each_alone(
 
 def test_a_sweep_leaves_no_fits_of_older_circuits(tmp_path: Path) -> None:
     sweep = Sweep(
-        tmp_path, {"dem": "*.dem", "metadata": "auto", "rounds_per_shot": 1, "max_shots": 10_000}, seed=1
+        tmp_path,
+        {"dem": "*.dem", "metadata": "auto", "rounds_per_shot": 1, "trust_rounds": True, "max_shots": 10_000},
+        seed=1,
     )
     for p, fits in ((0.1, 1), (0.15, 0)):
         for d in (3, 5):
@@ -381,7 +383,9 @@ def test_a_plot_has_no_marker_for_a_rate_that_is_only_a_range() -> None:
 
 
 def test_a_sweep_of_many_observables_that_fail_together_gives_a_range_that_covers(tmp_path: Path) -> None:
-    sweep = Sweep(tmp_path, {"dem": "a.dem", "rounds_per_shot": 40, "max_shots": 20_000}, seed=1)
+    sweep = Sweep(
+        tmp_path, {"dem": "a.dem", "rounds_per_shot": 40, "trust_rounds": True, "max_shots": 20_000}, seed=1
+    )
     every = " ".join(f"L{i}" for i in range(257))
     (tmp_path / "a.dem").write_text(
         "".join(f"error(0.01) {every}\nerror(0.01) D{t}\ndetector(0, {t}) D{t}\n" for t in range(40))
