@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/toml_table.h"
 #include "catalog/spread.h"
+#include "net/lookup.h"
 
 namespace seamgrid {
 namespace {
@@ -147,13 +148,12 @@ std::string listen_host(const Member& member) {
   std::error_code not_numeric;
   asio::ip::make_address(host, not_numeric);
   if (!not_numeric) return host;
+  const Lookup::Endpoints found = look_up(member.address(), std::chrono::seconds(1));
   asio::io_context io;
-  std::error_code unknown;
-  const auto found = asio::ip::tcp::resolver(io).resolve(host, "", asio::ip::tcp::resolver::flags(), unknown);
   std::error_code lacks_v6;
   if (found.empty() && !asio::ip::tcp::socket(io).open(asio::ip::tcp::v6(), lacks_v6))
     return "::";  // It serves both families, whichever the name comes to have.
-  const auto is_v6 = [](const auto& entry) { return entry.endpoint().address().is_v6(); };
+  const auto is_v6 = [](const auto& endpoint) { return endpoint.address().is_v6(); };
   return !found.empty() && std::all_of(found.begin(), found.end(), is_v6) ? "::" : "0.0.0.0";
 }
 
