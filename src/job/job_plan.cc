@@ -53,7 +53,8 @@ SweepPoint under_todays_splitting(SweepPoint point) {
 bool has_sound_clock(const StreamEntry& entry) {
   const auto within = [](double value, double least, double most) { return value >= least && value <= most; };
   const auto [every_s, for_s, factor] = entry.burst;
-  return within(entry.rate.value_or(1), 1e-6, 1e12) && within(entry.start_s, 0, kMaxSweepSeconds) &&
+  return within(entry.rate.value_or(1), kLeastClockRate, kMostClockRate) &&
+         within(entry.start_s, 0, kMaxSweepSeconds) &&
          within(entry.stop_s.value_or(0), 0, kMaxSweepSeconds) && within(every_s, 1e-6, kMaxSweepSeconds) &&
          within(for_s, 0, every_s) && within(factor, 1e-6, 1e6);
 }
@@ -147,6 +148,11 @@ std::string JobPlan::format() const {
 }
 
 ClusterVersion JobPlan::needs() const {
+  // An older lead would report such a clock in the model's rounds.
+  const auto has_other_rounds = [](const Entry& stored) {
+    return stored.entry.rate && stored.entry.stated_rounds.value_or(stored.shot_length) != stored.shot_length;
+  };
+  if (std::ranges::any_of(entries, has_other_rounds)) return ClusterVersion::k6;
   if (!dealt_points.empty()) return ClusterVersion::k6;
   if (prior.count() != 0) return ClusterVersion::k6;
   const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
@@ -232,6 +238,7 @@ JobResult read_result(const JobRecord& job, const JobRun& run, const ReadJobFile
   const JobPlan plan = read_plan(run, read);
   Tallies tallies = earlier_tallies(job, run, plan, read);
   std::vector<SweepPoint> points;
+  points.reserve(plan.entries.size());
   for (const JobPlan::Entry& stored : plan.entries) points.push_back(prepared(stored).point);
   tallies.add_points(points);
   for (auto& [strong_id, point] : tallies.points) point.tally += result.own[strong_id];

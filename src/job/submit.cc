@@ -151,9 +151,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   run.room = plan.room(owner, plan.sizes);
   if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
     throw Error(
-        "some nodes are too old to save failed shots, split, postselect, compare rules or go on from "
-        "results; "
-        "upgrade them all, or use `seamgrid sweep`");
+        "some nodes are too old to save failed shots, split, postselect, compare rules, go on from "
+        "results or count a clock in a file's stated rounds; upgrade them all, or use `seamgrid sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster(), caller, run);
