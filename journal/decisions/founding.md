@@ -14,8 +14,9 @@ Likewise, the only way to try a backup was to start it at its own addresses, whe
 |---|---|
 | Every cluster needs `init` | The only rule without a hole. Not chosen: every script that follows an earlier manual starts three or more nodes and waits, and would wait for ever. |
 | A key in the file that allows founding | The first file keeps it, so the wiped founder has it too. |
-| Only small clusters with credentials need `init` | Leaves no way for a larger cluster to be safe. |
-| **Those, and any cluster whose file `init` has marked** | Chosen. The manual has every cluster of several machines begin with `init`. |
+| Only clusters of one or two nodes with credentials need `init` | Leaves no way for a larger cluster to be safe. |
+| Those, and any cluster whose file `init` has marked | Built first. We had searched for scripts that it would stop, and missed those whose set-up has credentials by default: they start one node on loopback, and waited for ever. |
+| **The same, but on loopback only if the folder of credentials has another node's certificate** | Chosen. On one machine, `machine add` writes into the folder that the founder reads, and a wipe leaves that alone. The manual has every cluster of several machines begin with `init`. |
 
 The order is a request that names the node's run, and is kept only in memory. One node that awaits it stops all from founding. `up` gives it too, since it runs every node of its one file.
 
@@ -45,7 +46,7 @@ Without `--as`, `restore` moves each segment's time of modification back. That i
 
 | Hole | Proof |
 |---|---|
-| A file of three or more nodes, or without credentials, that `init` never marked. All its nodes are wiped, all later machines are silent, and the client has that file too. | Every byte is as on the first day. Refusing means refusing the first day of every cluster that follows an earlier manual. `init` on the running cluster closes it, once one of those nodes has the new file. |
+| A file that `init` never marked, and that has three or more nodes, or is on loopback with no later node's certificate beside it. All its nodes are wiped, all later machines are silent, and the client has that file too. | Every byte is as on the first day. Refusing means refusing the first day of every cluster that follows an earlier manual. `init` on the running cluster closes it, once one of those nodes has the new file. |
 | The operator runs `init` or `up` on a wiped founder, with a first file. | That is the order. The guard by the callers' count of nodes, and any file with the id, still turn clients away. |
 | A command with the live file, meant for a drill | [It reaches the live nodes](../bugs/recovery/bug-a_drill_that_omits_nodes_spares_the_live_cluster.md) whether a copy runs or not, and is byte for byte a command meant for them. |
 | A copy of a cluster's only node lacks what came after it, marked or not. | No other disk has those rounds, or knows of them. |

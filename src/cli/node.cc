@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
+#include "control/founding.h"
 #include "control/own_place.h"
 #include "control/privileges.h"
 #include "job/host/local_host.h"
@@ -67,6 +68,8 @@ bool run_node(NodeOptions options, const LocalMachineOptions& local) {
 int serve(Arguments& arguments) {
   NodeOptions& options = arguments.node;
   options.cluster = read_cluster_file(arguments.cluster_file);
+  // As if `init` had marked the file. A node that has left root no longer sees the folder of credentials.
+  if (needs_order_to_found(options.cluster)) options.cluster.id = options.cluster.id.value_or(0);
   umask(077);
   leave_root(options.cluster, options.id, arguments.machine.data_dir);
   allow_all_descriptors();

@@ -6,6 +6,11 @@
 
 namespace seamgrid {
 
+/// Whether empty nodes with this file await the order. They can't tell a first start from one after they were
+/// wiped and all later machines fell silent. Without an `id`, they found by themselves only if there are
+/// three or more, or if all are on this machine and its folder of credentials shows no other node.
+bool needs_order_to_found(const ClusterFile& cluster);
+
 /// If all nodes answer and are empty, gives the order to those that await it. Throws `Error` if one refuses.
 void order_founding(const ControlClient& client, const ClusterStatus& status);
 

@@ -49,8 +49,9 @@ def all_wait_for_init(cluster: Cluster) -> bool:
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
-def test_a_small_cluster_with_credentials_is_founded_only_by_init(tmp_path: Path, nodes: int) -> None:
+def test_a_small_cluster_that_may_have_grown_is_founded_only_by_init(tmp_path: Path, nodes: int) -> None:
     cluster = written_by_hand(tmp_path, nodes, 'credentials = "credentials"')
+    shutil.copy(tmp_path / "credentials/node0.pem", tmp_path / "credentials/node7.pem")
     first = with_copied_file(cluster, "first.toml")
     with run_nodes(*[first] * nodes):
         wait_until(lambda: all_wait_for_init(cluster))

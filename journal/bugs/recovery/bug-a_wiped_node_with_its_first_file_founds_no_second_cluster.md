@@ -25,7 +25,7 @@ That left a new client that has the first file too, or is of an earlier release.
 
 **Wrong guess:** That no fix was possible, since every script that starts a cluster would have to give an order to found it. Only those of one or two machines must.
 
-**Not chosen:** A guard on the later nodes' certificates in the folder of credentials. `machine add` writes them together with the file, so a machine that missed the one has missed the others.
+**Not enough alone:** A guard on the later nodes' certificates in the folder of credentials. Another machine that missed the new file has missed those too. It is used on loopback, where all share the folder, and `init` lets an operator start afresh there.
 
 **Fix:** [`seamgrid init`](../../decisions/founding.md). That entry lists the holes that remain.
 
