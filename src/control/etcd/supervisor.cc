@@ -18,13 +18,6 @@ using namespace std::chrono_literals;
 using Kind = MembershipAction::Kind;
 using Policy = MembershipPolicy;
 
-/// Empty nodes can't tell a first start from one after they were wiped and all later machines fell silent.
-/// Only files that `seamgrid init` never saw may still found by themselves: those of one machine, and those
-/// with which three nodes would have to be wiped together.
-bool needs_order_to_found(const ClusterFile& cluster) {
-  return cluster.id || (!cluster.credentials.empty() && cluster.nodes.size() < kLeastReplicas);
-}
-
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId> strangers, Etcd& etcd,
@@ -37,7 +30,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       copy_(copy),
       host_(std::move(host)),
       instance_(random_id()),
-      awaits_order_(needs_order_to_found(cluster_)),
+      awaits_order_(cluster_.id.has_value()),
       rules_(self),
       nodes_(copy.head().members),
       nodes_revision_(copy.revision()),

@@ -10,13 +10,12 @@ import numpy as np
 import stim
 from common import TMP
 from nodes import CIRCUIT
-from release_lab import CONTROL, NEW, Lab, run
+from release_lab import CONTROL, Lab
 
 import seamgrid
 
 lab = Lab(1, tls=True, limits="node_unread_mib = 32")
 lab.start(0)
-run(NEW, "init", "--cluster", lab.file)
 if not lab.serve():
     raise RuntimeError("the node didn't start")
 for user in ("ada", "bob"):
