@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/error.h"
@@ -44,6 +45,17 @@ bool has_boundary_only_at_its_ends(const Model& model) {
                                [](const Edge& edge) { return edge.far == Far::kBoundary; });
   };
   return has_boundary(0) && !has_boundary(model.source_length() / 2);
+}
+
+/// Whether its layers share no error, and the first and last have errors of their own. Measurements are then
+/// perfect, so no layer is only a readout, and each is a round.
+bool has_only_independent_layers(const Model& model) {
+  const Round length = model.source_length();
+  return length > 1 && std::ranges::all_of(std::array{Round{0}, length / 2, length - 1}, [&](Round round) {
+           const RoundKind& kind = model.kind(round, length);
+           return std::ranges::count(kind.edges, Far::kNextRound, &Edge::far) == 0 &&
+                  std::ranges::count(kind.defect_chances, 0.0F) == 0;
+         });
 }
 
 /// The coordinates that may be time.
@@ -134,6 +146,10 @@ std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const S
     counts.push_back(bounds.text());
   }
   if (is_confirmed) return std::nullopt;
+  if (times.size() == 1 && stated == times[0].values && times[0].check_spacing == 1 &&
+      has_only_independent_layers(device.model)) {
+    return std::nullopt;
+  }
   const std::string shown = fmt::format("{}", fmt::join(counts, " or "));
   if (is_ruled_out) refuse(entry, shown + " rounds by its detectors' coordinates");
   if (stated == repeats) return std::nullopt;

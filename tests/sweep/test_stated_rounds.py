@@ -199,3 +199,16 @@ def test_tasks_can_insist_too(tmp_path: Path, trusts: bool, rounds: int | None) 
     collect(task, max_shots=10, out=tmp_path, trust_rounds=trusts)
     (row,) = sinter.read_stats_from_csv_files(tmp_path / "stats.csv")
     assert row.json_metadata["rounds"] == rounds
+
+
+@pytest.mark.parametrize(
+    ("more", "last", "expected"),
+    [("", 0.01, "taken"), ("error(0.01) D0 D1", 0.01, "withheld"), ("", 0, "withheld")],
+    ids=["independent", "joined", "a quiet readout"],
+)
+def test_each_layer_is_a_round_if_all_are_noisy_and_independent(
+    tmp_path: Path, more: str, last: float, expected: str
+) -> None:
+    layer = "detector(0, 0) D0\nerror({}) D0 L0\n{}\nshift_detectors(0, 1) 1\n"
+    model = stim.DetectorErrorModel(19 * layer.format(0.01, more) + layer.format(last, "")).flattened()
+    assert verdict(tmp_path, model, rounds_per_shot=20) == expected
