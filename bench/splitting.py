@@ -1,4 +1,4 @@
-"""Checks splitting against counting and against exact sums, and times it. docs/splitting.md has the results.
+"""Checks splitting against counting and exact sums, and times it. See docs/internals/splitting.md.
 
 agreement   Points from 1e-5 to 1e-8 a round, both counted and split. --circuit adds your own files.
 repeats     One of those points, by its --point from 0: a long count, and then many estimates.

@@ -1,4 +1,4 @@
-"""docs/models.md as plain code over an unrolled model. It shares nothing with the compiler."""
+"""docs/models.md and docs/internals/compiler.md as plain code, which shares nothing with the compiler."""
 
 import math
 from bisect import bisect_right

@@ -195,19 +195,4 @@ The flapping link had held earlier on the same cores, at 0.2.
 
 ## The rules in full
 
-| Part | Rule |
-|---|---|
-| Progress | A claim, or new rounds on the voter's own replica. A generator that is shunned, is late while the others keep up, or hears no majority, says how long each stream has been held up, and that outweighs new rounds. A stream that nobody claims, as under an older generator, goes by any word of a client. |
-| Takeover | A generator votes after 250 ms without progress, less its own stalls, and at once when the link to the claimer closes. A majority of votes is Raft's pre-vote, so one that is cut off evicts nobody. Each claim names an *heir*, which bids first and gets a spare baton every 100 ms. The others wait a turn each. |
-| Lateness (`Crew`) | The mean, over 2 s, of the doublings by which a delay passes a floor: 10 ms for the generator's loop and links, and 20 ms for its streams' commits. A machine is *late* if either mean is over twice the median machine's, plus 0.06, and over that of the others' streams. So when all are slow, none is late. |
-| Shunning | A late machine hands over all its streams, if a fit majority is left. Where the rest stall, two are enough if their units have room. It is fit again after 8 s without being late, which doubles with each relapse. It is freed at once if the others do far worse than it did, or every commit needs it, unless it still stutters. |
-| Load | If that would make the others' units 30% busy, only a machine whose lateness is over twice the median's, plus 0.2, is shunned. For its streams' lateness that is 0.6 until it has tried a smaller share. One that is less late asks for less work, down to half, and slowly for more again. Once the others are 34% busy, a shunned one is back soon after it is calm. |
-| Overload | Once the usual commit takes 80 ms beside a shunned machine, none is shunned until no machine has been that late for 30 s, which doubles too. |
-| Evening out (`HandOvers`) | A machine's load is its streams' expected work over its units' measured speed. A fit one takes up to ten streams a second while it stays 15% below the giver, or 6% once that one's units are 30% busy. None goes to a replica that is catching up. |
-| `Shedding` | A generator that is 34% busy while its cell is short, or else 50%, also asks a *stand-in* in each of the next four cells, of its own rack if there is one. By the same rule, that one takes the largest stream that it has room for. It gets the copy of an absent node, or else the giver's, and then the stream. So does a machine that returns after it was replaced. Lateness is compared only within a cell. |
-| Steadiness | A machine is *unsteady* if its generator's wake-ups are delayed twice as long as the best one's, plus 0.2 ms. Streams whose windows are twice the mean leave it, and avoid it. Once it has relapsed, it stays shunned for 256 s. |
-| Decoding | A generator's client keeps to its own node until that is 70% busy, stalls or sits on a window. So decoding follows all of the above. |
-| Hand-over | The successor prepares, and accepts. The generator stops just after a batch, and not near the end of a long window. While the successor bids, it reads its last corrections, and then sends what a cursor would hold, as a *baton*. So nothing is decoded twice. If a step is lost, the stream is taken over. |
-
-Before the clocks start a stream goes to its first replica, which gets 30 s to load. In a cluster that is being upgraded, older generators take what too few newer
-ones can vote on. A generator that ends twice within ten minutes rests for 2 to 8 s.
+They are in [the internals](../../docs/internals/jobs.md#the-rules-of-placement).

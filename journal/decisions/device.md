@@ -45,7 +45,7 @@ Detection events don't say what the last round's measurements were, nor an obser
 In C++ the answer's median wait was 14 and 40 µs for one patch, and 44 and 74 for two, with a p99 of 29, 69, 76 and 152. It is the decoding of the last window, so it follows the core.
 An earlier run, on one thread in process, gave 0.57, 0.56, 1.27 and 1.39 µs a round in C++, with median waits of 14, 32, 40 and 105 µs. Python took 0.79, 0.62, 1.42 and 1.36.
 
-One run of cd1867cc on 32 quiet cores of an EPYC is in [the manual](../../docs/device.md#speed). Another, of 6f8602dd, gave 1.14 and 1.10 µs across the seam, with median waits of 40 and 93 µs.
+One run of cd1867cc on 32 quiet cores of an EPYC is in [the manual](../../docs/performance.md#devices). Another, of 6f8602dd, gave 1.14 and 1.10 µs across the seam, with median waits of 40 and 93 µs.
 
 Three small changes followed, and were timed only together: an idle poll takes two locks fewer and builds no job, the tape fetches the next piece ahead, and observables are summed without a branch.
 In three alternating runs on a busy Xeon, 1.84 to 1.92 µs became 1.76 to 1.80, and for long shots 1.67 to 1.76 became 1.58 to 1.62. That is 6%, where the aim needs 9 to 12%.

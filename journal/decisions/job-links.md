@@ -82,24 +82,4 @@ node to build the tables of every model, on four threads. That, and writing each
 
 ## The links and holds in full
 
-| From | To | What |
-|---|---|---|
-| The node's loop | Its generator and host | Every 50 ms, the replicas that have changed, 2,048 at most. A new link gets all again. |
-| Host | Its generator | The changes to its part of the catalog, and whether the node hears etcd |
-| Generator | Its host | Progress to save, the lead's changes to the catalog, and a pulse, which names the pieces that it waits for. One without a pulse for 30 s is started again. |
-| Lead | Every generator | [Visits](../../docs/internals/jobs.md#the-lead) |
-| Generator | Others | Who takes a stream, runs' ages, and the counts if no lead tells them |
-
-Control ports carry only users' requests and the files. The lead makes the same requests once, to gather a run's last cursors, each from the replica that is furthest on, and to save its result.
-
-The lead *visits* every generator four times a second, and *holds* it. That turns away other leads, but for one of a lower id that holds too. A
-generator begins to lead if its node follows the catalog and nobody holds it, and not within 6 s of its predecessor's death. A hold ends with its link, or after 3 s of silence. A lead that lacks a
-majority or an active run's plan for 3 s goes on visiting, but holds nothing until it has them again. So does one whose changes have
-failed, or whose steps have stalled, for 10 s in a row. It then goes last, as does one that loses the catalog. A lead acts only while a majority of the generators accepts it.
-Two at once only waste work, since each change to the catalog is a plan that can be made twice.
-
-A visit and its reply carry only changes, in pieces of 128 KiB:
-
-- A generator numbers the changes to its node's cursors and progress, and a lead asks for those after the last that it heard. So a new lead, or a second one, finds all that the nodes have saved.
-- The lead sums the points once a second, and tells a generator those of its *own* that have changed: the points with a stream on its node, and the unlogged ones that it keeps. Each of those has seven keepers.
-- The lead's own node is told all points. Another node asks that one when a user wants them all, as `job wait` and the status page do.
+They are in [the internals](../../docs/internals/jobs.md#links-and-holds).
