@@ -21,8 +21,8 @@ struct SlowestMode {
 class OverlapFinder {
  public:
   /// How many rounds two windows must share, so that a wrong string through all of them is as unlikely as a
-  /// logical error. docs/models.md has the formulas. Nothing if no walk between boundaries flips the
-  /// observable: its errors are then no rate, and any junction could add to them.
+  /// logical error. docs/internals/compiler.md has the formulas. Nothing if no walk between boundaries flips
+  /// the observable: its errors are then no rate, and any junction could add to them.
   std::optional<double> needed_overlap(const PeriodGraph& graph);
 
  private:
