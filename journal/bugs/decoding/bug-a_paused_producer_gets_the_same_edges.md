@@ -11,4 +11,4 @@ A producer that will return can choose the first, by marking its batches `resuma
 
 What holds after any fault is that the edges are a function of the saved stream, seals included.
 
-**Test:** Its script, which is expected to fail.
+**Test:** `tests/client/test_paused_producer.py` checks what is promised: the shot is marked, and isn't counted. It replaces a script that demanded the same edges.
