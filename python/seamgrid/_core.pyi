@@ -113,7 +113,10 @@ class Producer:
 
 class Consumer:
     take: bool
-    def __init__(self, client: Client, name: StreamName, finds_gaps: bool, /) -> None: ...
+    doubts_cursor: bool
+    def __init__(
+        self, client: Client, name: StreamName, finds_gaps: bool, /, cursor_by_python: bool = False
+    ) -> None: ...
     def model(self) -> Model: ...
     def finished(self) -> bool: ...
     def obstacle(self) -> str: ...
@@ -136,6 +139,8 @@ class DeviceOptions:
         rule: str | None,
         low_latency: bool,
         refuses_ahead: bool,
+        is_same_program: bool,
+        drain: bool,
         /,
     ) -> None: ...
 

@@ -2,6 +2,7 @@
 
 import copy
 import os
+import warnings
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, get_args
@@ -116,13 +117,24 @@ class Cluster(SavedOnLeaving):
         stored._compiled = opened.model()
         return Producer(opened, stored, circuit)
 
-    def open_consumer(self, name: str, *, user: str = "", gaps: bool = False) -> Consumer:
+    def open_consumer(
+        self, name: str, *, user: str = "", gaps: bool = False, cursor_by_python: bool = False
+    ) -> Consumer:
         """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off.
 
         With `gaps`, this process also finds the confidence in each shot's prediction (docs/gap.md).
+        `cursor_by_python` is your word that Python, and no C++ program, saved an earlier release's cursor.
         """
         save_at_exit()
-        return Consumer(_core.Consumer(self._handle, _core.StreamName(user, name), gaps))
+        opened = _core.Consumer(self._handle, _core.StreamName(user, name), gaps, cursor_by_python)
+        if opened.doubts_cursor:
+            warnings.warn(
+                f'stream "{name}": the shot under way is marked as failed, since nothing shows which '
+                "program of an earlier release saved its cursor. If it was Python, open it with "
+                "`cursor_by_python=True` before you confirm anything",
+                stacklevel=2,
+            )
+        return Consumer(opened)
 
     def open_device(
         self,
@@ -139,12 +151,14 @@ class Cluster(SavedOnLeaving):
         when_full: WhenFull = "block",
         low_latency: bool = False,
         user: str = "",
+        drain: bool = False,
     ) -> Device:
         """Creates or resumes a stream, as both its producer and its consumer. Earlier ones are fenced off.
 
-        The arguments are those of `Device` and of `open_producer`.
+        The arguments are those of `Device` and of `open_producer`. With `drain`, a circuit that soft readout
+        now refuses opens the stream that an earlier release stored, only to read, seal and close it.
         """
-        to = _Destination(self._handle, user, name, low_latency, when_full)
+        to = _Destination(self._handle, user, name, low_latency, when_full, drain=drain)
         return Device(
             circuit,
             dem=dem,
@@ -166,9 +180,14 @@ class Cluster(SavedOnLeaving):
         when_full: WhenFull = "block",
         low_latency: bool = False,
         user: str = "",
+        is_same_program: bool = False,
     ) -> ProgramRun:
-        """As `open_device`, for a device that names each block as it runs."""
-        return ProgramRun(program, rule, _Destination(self._handle, user, name, low_latency, when_full))
+        """As `open_device`, for a device that names each block as it runs.
+
+        `is_same_program` is your word that this very program wrote the unread shots that 0.3.0 stored.
+        """
+        to = _Destination(self._handle, user, name, low_latency, when_full, is_same_program)
+        return ProgramRun(program, rule, to)
 
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""

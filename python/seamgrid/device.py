@@ -33,11 +33,19 @@ class _Destination(NamedTuple):
     name: str = ""
     low_latency: bool = False
     when_full: WhenFull = "raise"
+    is_same_program: bool = False
+    drain: bool = False
 
     def options(self, rule: str | None) -> _core.DeviceOptions:
         refuses_ahead = self.when_full == "raise" and is_worker()
         return _core.DeviceOptions(
-            self.client, _core.StreamName(self.user, self.name), rule, self.low_latency, refuses_ahead
+            self.client,
+            _core.StreamName(self.user, self.name),
+            rule,
+            self.low_latency,
+            refuses_ahead,
+            self.is_same_program,
+            self.drain,
         )
 
 

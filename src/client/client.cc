@@ -3,8 +3,8 @@
 #include "client/consumer.h"
 #include "client/producer.h"
 #include "client/recutting_producer.h"
+#include "client/stored_stream.h"
 #include "model/upgrade.h"
-#include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace {
@@ -64,75 +64,6 @@ std::shared_ptr<const Model> model_of(const std::shared_ptr<KnownModels::Entry>&
   return {entry, &entry->model};
 }
 
-Response ask(ClientState& state, const Requests::Request& request) {
-  const Call<Response> call(state.first_thread(), [&](ClientCore& core, Callback<Response> done) {
-    return core.requests().ask_any(request, std::move(done));
-  });
-  return call.get(state.options().check_interrupt);
-}
-
-std::optional<StreamRecord> find(ClientState& state, const StreamName& name, const Timeout& timeout) {
-  return ask(state, {wire::Find{name.user, name.name}, timeout, std::hash<std::string>()(name.name)})
-      .answer.stream;
-}
-
-/// Those with the most acknowledged rounds come first, going by a majority if one answers soon.
-std::vector<NodeId> fullest_replicas(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
-  using Responses = std::vector<Response>;
-  const Call<Responses> call(state.first_thread(), [&](ClientCore& core, Callback<Responses> done) {
-    const Time now = core.loop().now();
-    const Time deadline = now + std::min<Duration>(std::chrono::seconds(2), (timeout.deadline - now) / 2);
-    return core.requests().ask_each(stream.replicas,
-                                    wire::HasModel{.stream = stream.id, .wants_rounds = true}, deadline,
-                                    std::move(done), stream.replicas.size() / 2 + 1);
-  });
-  Responses responses = call.get(state.options().check_interrupt);
-  std::ranges::stable_sort(responses, std::greater(),
-                           [](const Response& each) { return each.answer.rounds; });
-  std::vector<NodeId> nodes;
-  for (const Response& response : responses) nodes.push_back(response.from);
-  return nodes;
-}
-
-/// The furthest cursor and the furthest end among a majority.
-std::optional<wire::Glance> glance_at(ClientState& state, const StreamRecord& stream) {
-  const size_t majority = stream.replicas.size() / 2 + 1;
-  for (const size_t enough : {majority, stream.replicas.size()}) {
-    std::vector<wire::Glance> all;
-    for (const Response& response :
-         ask_replicas(state.first_thread(), stream.replicas,
-                      wire::HasModel{.stream = stream.id, .wants_rounds = true, .wants_glance = true}, enough,
-                      state.options().check_interrupt)) {
-      if (response.answer.glance) all.push_back(*response.answer.glance);
-    }
-    if (all.size() < majority) continue;
-    wire::Glance found = std::ranges::max(all, {}, [](const wire::Glance& each) {
-      return std::pair(each.last ? each.last->end() : Position{}, each.notes.has_value());
-    });
-    found.cursor = std::ranges::max(all, {}, [](const wire::Glance& each) {
-                     return each.cursor.progress.position;
-                   }).cursor;
-    found.is_settled = std::ranges::all_of(all, &wire::Glance::is_settled);
-    return found;
-  }
-  return std::nullopt;
-}
-
-void discard(ClientState& state, const StreamRecord& stream, const Timeout& timeout) {
-  // The node that deletes it adds its own copy's rounds to the cluster's count.
-  ask(state,
-      {wire::Delete{stream.id, stream.token}, timeout, stream.id, fullest_replicas(state, stream, timeout)});
-}
-
-bool may_have_side_streams(const StreamRecord& stream) {
-  try {
-    check_name("name", side_stream_name(stream.name, 0));
-  } catch (const Error&) {
-    return false;
-  }
-  return suits_programs(stream.rule_version);
-}
-
 std::shared_ptr<KnownModels::Entry> model_of_stream(ClientState& state, const StreamRecord& stream,
                                                     const Timeout& timeout) {
   const std::function<void()>& check_interrupt = state.options().check_interrupt;
@@ -154,7 +85,8 @@ void wait_until_open(ClientState& state, Handle& handle, Duration timeout = Clie
 }
 
 std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& state, StreamRecord wanted,
-                                        const Model& model, const Timeout& timeout) {
+                                        const Model& model, const Timeout& timeout,
+                                        const std::function<void(const Model&)>& before_fencing) {
   const auto known = state->models().of(model);
   wanted.model_id = known->id();
   wanted.rule_version = model.version();
@@ -163,30 +95,10 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
         return core.catalog().create(wanted, model.bytes(), timeout, std::move(done));
       });
   const StreamRecord stream = creation.get(state->options().check_interrupt);
+  if (before_fencing) before_fencing(model);
   auto handle = std::make_shared<ProducerHandle>(state, stream, model_of(known));
   wait_until_open(*state, *handle);
   return handle;
-}
-
-/// The side stream only names the model in the catalog, so none of its own replicas needs to answer.
-void spread_model(ClientState& state, const StreamName& side_name, const Model& model) {
-  const StreamRecord wanted{.user = side_name.user,
-                            .name = side_name.name,
-                            .model_id = model.id(),
-                            .rule_version = model.version(),
-                            .background = true};
-  const Call<StreamRecord> creation(state.first_thread(), [&](ClientCore& core, Callback<StreamRecord> done) {
-    return core.catalog().create(wanted, model.bytes(), {core.loop().now(), Client::kCatalogTimeout},
-                                 std::move(done));
-  });
-  const StreamRecord side = creation.get(state.options().check_interrupt);
-  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
-  const auto program = find(state, {side_name.user, stream_beside(side_name.name).value()}, timeout);
-  if (!program) throw Error("the stream was deleted");
-  const Call<std::monostate> call(state.first_thread(), [&](ClientCore& core, Callback<std::monostate> done) {
-    return core.catalog().spread_model(*program, side, model.bytes(), timeout, std::move(done));
-  });
-  call.get(state.options().check_interrupt);
 }
 
 }  // namespace
@@ -233,7 +145,7 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
 
 std::shared_ptr<ProducerHandle> Client::open_producer_handle(
     const StreamName& name, const Model& model, const StreamOptions& options,
-    const std::function<void(const Model&)>& check_older) {
+    const std::function<void(const Model&)>& before_fencing) {
   if (model.bytes().size() > wire::kMaxModelBytes) {
     throw Error(
         "the compiled model has {} bytes, and a cluster takes at most {}: let its rounds repeat in a loop, "
@@ -247,32 +159,31 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(
                       .background = options.background,
                       .temporary = options.temporary,
                       .low_latency = options.low_latency};
+  const auto open_with = [&](const Model& form) {
+    return open_as(state(), wanted, form, timeout, before_fencing);
+  };
   try {
-    return open_as(state(), wanted, model, timeout);
+    return open_with(model);
   } catch (const Unavailable&) {
     throw;
   } catch (const Error&) {
     // The stream may exist, with another rule than the default, or under an older version of the rules.
-    const std::optional<StreamRecord> existing = find(*state(), name, timeout);
+    const std::optional<StreamRecord> existing = stored(name).find(timeout);
     if (!existing) throw;
     const uint8_t refused_rule = wanted.rule;
     if (!options.rule) wanted.rule = existing->rule;
-    const auto open_older = [&](const Model& stored) {
-      if (check_older) check_older(stored);
-      return open_as(state(), wanted, stored, timeout);
-    };
     for (const Model* former = model.former(); former != nullptr; former = former->former()) {
-      if (former->id() == existing->model_id) return open_older(*former);
+      if (former->id() == existing->model_id) return open_with(*former);
     }
     // No earlier release had other ratios for the same graph, and those comparisons don't see them.
     if (existing->rule_version < model.version() && !model.has_ratios()) {
       const auto stored = model_of_stream(*state(), *existing, timeout);
       if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))
-        return open_older(stored->model);
+        return open_with(stored->model);
     }
     if (wanted.rule == refused_rule) throw;
   }
-  return open_as(state(), wanted, model, timeout);
+  return open_with(model);
 }
 
 std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::function<void()> on_readable) {
@@ -286,14 +197,15 @@ std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, 
 
 std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(
     const StreamName& name, std::optional<GridShape> grid, std::function<void()> on_readable,
-    const std::function<void(const Model&)>& check_model) {
+    const std::function<void(const Model&)>& check_model, ProducerHandle* producer) {
   const std::shared_ptr<ClientState>& state = this->state();
   const Timeout timeout(Clock::now(), kCatalogTimeout);
-  const std::optional<StreamRecord> stream = find(*state, name, timeout);
+  const std::optional<StreamRecord> stream = stored(name).find(timeout);
   if (!stream) throw StreamDeleted("there is no stream \"{}\": open its producer first", name.name);
   const std::shared_ptr<const Model> model = model_of(model_of_stream(*state, *stream, timeout));
   if (check_model) check_model(*model);
-  auto handle = std::make_shared<ConsumerHandle>(state, *stream, model, std::move(on_readable), grid);
+  auto handle = std::make_shared<ConsumerHandle>(state, *stream, model, std::move(on_readable), grid,
+                                                 /*waits=*/false, producer);
   wait_until_open(*state, *handle);
   return handle;
 }
@@ -330,60 +242,15 @@ bool Client::approach(const StreamRecord& stream, double load) {
   return 2 * prompt > stream.replicas.size();
 }
 
+StoredStream Client::stored(const StreamName& name) { return {state(), name}; }
+
 bool Client::check_stream(const StreamName& name, const std::function<void(const wire::Glance&)>& check) {
-  const std::optional<StreamRecord> stream = find(*state(), name, Timeout(Clock::now(), kCatalogTimeout));
-  if (!stream) return false;
-  // A replica hears late that rounds are committed. A stream that stays unsettled for so long is in use.
-  const Time deadline = Clock::now() + std::chrono::seconds(3);
-  for (ChangeSignal never; const std::optional<wire::Glance> glance = glance_at(*state(), *stream);) {
-    const bool is_sure = glance->is_settled || Clock::now() > deadline;
-    try {
-      check(*glance);
-      if (is_sure || glance->notes || !glance->last) break;
-    } catch (const Error&) {
-      if (is_sure) throw;
-    }
-    never.wait(
-        std::chrono::milliseconds(20), [] { return false; }, options_.check_interrupt);
-  }
-  return true;
+  return stored(name).check(check);
 }
 
-bool Client::has_stream(const StreamName& name) {
-  return find(*state(), name, Timeout(Clock::now(), kCatalogTimeout)).has_value();
-}
+bool Client::has_stream(const StreamName& name) { return stored(name).find().has_value(); }
 
-void Client::delete_stream(const StreamName& name, Duration in_all) {
-  const Timeout timeout(Clock::now(), in_all);
-  const std::optional<StreamRecord> stream = find(*state(), name, timeout);
-  if (!stream) return;
-  // Its side streams go first, so that trying again finds any that are left.
-  for (uint32_t side = 0; side < kSideStreams && may_have_side_streams(*stream); side++) {
-    if (const auto kept = find(*state(), {name.user, side_stream_name(name.name, side)}, timeout))
-      discard(*state(), *kept, timeout);
-  }
-  discard(*state(), *stream, timeout);
-}
-
-void ProducerHandle::replace_side_stream(const StreamName& name, const Model& model,
-                                         const std::function<void()>& check_owner) {
-  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
-  const std::optional<StreamRecord> old = find(*client_, name, timeout);
-  if (!old || old->model_id != model.id()) {
-    check_owner();
-    if (old) discard(*client_, *old, timeout);
-  }
-  spread_model(*client_, name, model);
-}
-
-bool ProducerHandle::has_side_stream_with(const StreamName& name, const Model& model) {
-  const Timeout timeout(Clock::now(), Client::kCatalogTimeout);
-  for (uint32_t side = 0; side < kSideStreams; side++) {
-    const auto kept = find(*client_, {name.user, side_stream_name(name.name, side)}, timeout);
-    if (kept && kept->model_id == model.id()) return true;
-  }
-  return false;
-}
+void Client::delete_stream(const StreamName& name, Duration timeout) { stored(name).remove(timeout); }
 
 std::vector<std::shared_ptr<StreamHandle>> Client::handles() {
   const ProcessLocal<ClientState>& state = in_process_.load()->state;

@@ -143,6 +143,7 @@ class Consumer {
 class ClientState;
 class ConsumerHandle;
 class ProducerHandle;
+class StoredStream;
 class StreamHandle;
 
 /// Connections to a cluster's nodes, and the threads that serve them, shared by any number of streams. All
@@ -197,18 +198,20 @@ class Client {
 
   // For bindings to other languages, which put each handle in an `OwnedHandle` (client/stream_handle.h).
 
+  StoredStream stored(const StreamName& name);
   /// Lets `check` refuse the stream by throwing `Error`, before anyone is fenced. It sees how the stream
   /// stands, unless too few replicas can tell. So it doesn't replace a check after opening. False if there is
   /// no such stream.
   bool check_stream(const StreamName& name, const std::function<void(const wire::Glance&)>& check);
-  /// `check_older` may do the same, if the stream has an earlier release's form of the model.
+  /// `before_fencing` may do the same. It is called once the stream exists, with its form of the model.
   std::shared_ptr<ProducerHandle> open_producer_handle(
       const StreamName& name, const Model& model, const StreamOptions& options,
-      const std::function<void(const Model&)>& check_older = {});
-  /// `check_model` may do the same.
+      const std::function<void(const Model&)>& before_fencing = {});
+  /// `check_model` may do the same. Of two clients that race to open both ends, and give their `producer`
+  /// here, one gets both.
   std::shared_ptr<ConsumerHandle> open_consumer_handle(
       const StreamName& name, std::optional<GridShape> grid = {}, std::function<void()> on_readable = {},
-      const std::function<void(const Model&)>& check_model = {});
+      const std::function<void(const Model&)>& check_model = {}, ProducerHandle* producer = nullptr);
   /// Those that are open.
   std::vector<std::shared_ptr<StreamHandle>> handles();
 

@@ -1,6 +1,7 @@
 #include "client/consumer.h"
 
 #include "base/hash.h"
+#include "client/producer.h"
 #include "decode/schedule.h"
 #include "protocol/readiness.h"
 
@@ -15,12 +16,13 @@ static_assert(kMaxCursorState == roundlog::kMaxCursorBytes);
 
 ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                                std::shared_ptr<const Model> model, std::function<void()> on_readable,
-                               std::optional<GridShape> grid, bool waits)
+                               std::optional<GridShape> grid, bool waits, ProducerHandle* producer)
     : StreamHandle(std::move(client), record),
       model_(std::move(model)),
       rule_(static_cast<Rule>(record.rule)),
       stream_identity_(checksum(bytes_of(title()), record.id ^ record.token)),
       waits_(waits),
+      producer_(producer),
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {
     thread_.count_batch();
@@ -28,7 +30,8 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
     changed_.notify();
     if (on_readable_) on_readable_();
   };
-  ConsumerCore::Options options{model_->windowing(), grid, on_corrections, [this] { publish(); }, waits};
+  ConsumerCore::Options options{model_->windowing(),   grid,  on_corrections,
+                                [this] { publish(); }, waits, producer != nullptr};
   thread_.run([&] { core_ = std::make_unique<ConsumerCore>(thread_.core(), record, std::move(options)); });
 }
 
@@ -47,13 +50,20 @@ void ConsumerHandle::publish() {
 }
 
 bool ConsumerHandle::wait_until_open(Duration timeout) {
-  const auto open = [&] {
+  const Time deadline = Clock::now() + timeout;
+  bool is_open = false;
+  uint32_t leave = 0;
+  const auto opens_or_wants_leave = [&] {
     const Status& status = status_.read();
     check(status.failure);
     read_until_ = confirmed_ = status.start.value_or(Position{});
-    return status.start.has_value();
+    is_open = status.start.has_value();
+    return is_open || std::exchange(leave, std::max(leave, status.wanted_leave)) < status.wanted_leave;
   };
-  if (!wait(timeout, open)) return false;
+  while (wait(deadline - Clock::now(), opens_or_wants_leave) && !is_open &&
+         producer_->prove_latest(deadline - Clock::now()))
+    thread_.post([this, leave] { core_->give_leave(leave); });
+  if (!is_open) return false;
   // The node may still be preparing the model, which had better delay the opening than the first window.
   wait(kWaitForModel, [&] {
     const Status& status = status_.read();

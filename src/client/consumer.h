@@ -11,9 +11,10 @@ namespace seamgrid {
 /// The users' side of a `ConsumerCore`. It holds the unread corrections, and checks each cursor.
 class ConsumerHandle final : public StreamHandle {
  public:
+  /// With the stream's `producer`, it opens only while that is the latest, and needs it only until then.
   ConsumerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                  std::shared_ptr<const Model> model, std::function<void()> on_readable,
-                 std::optional<GridShape> grid, bool waits = false);
+                 std::optional<GridShape> grid, bool waits = false, ProducerHandle* producer = nullptr);
   ~ConsumerHandle() override;
 
   /// Waits until it has fenced earlier consumers and found the cursor. False on a timeout.
@@ -52,6 +53,7 @@ class ConsumerHandle final : public StreamHandle {
   const Rule rule_;
   const uint64_t stream_identity_;
   const bool waits_;
+  ProducerHandle* const producer_;
   /// Invariant: corrections come here before any status that counts them.
   Mailbox<CorrectionBatch> unread_;
   Latest<Status> status_;

@@ -315,12 +315,38 @@ void ProducerHandle::abandon() {
 }
 
 std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
+  return finish(and_close ? Ending::kClose : Ending::kSeal, timeout);
+}
+
+bool ProducerHandle::drop_unsaved() {
+  abandon();
+  return finish(Ending::kNothing, Duration::zero()).has_value();
+}
+
+bool ProducerHandle::prove_latest(Duration timeout) {
+  Lock lock(mutex_);
+  SG_CHECK(taken_cost_ == 0);
+  ask_to_finish(Ending::kNothing);
+  lock.unlock();
+  return wait_until_open(timeout);
+}
+
+void ProducerHandle::ask_to_finish(Ending ending) {
+  seals_++;
+  knows_last_ = false;
+  closing_ |= ending == Ending::kClose;
+  held_back_ = 0;
+  thread_.post([this, ending] { core_->finish(ending); });
+}
+
+std::optional<Position> ProducerHandle::finish(Ending ending, Duration timeout) {
+  const bool and_close = ending == Ending::kClose;
   // An earlier call may have timed out.
   const auto is_needless = [&](const Status& status) {
     if (sealing(status)) return closing_ || !and_close;
     return status.state == State::kClosed ||
            (!and_close && status.state == State::kOpen && status.failure.empty() &&
-            status.settled_cost == taken_cost_ && end().round_in_shot == 0);
+            status.settled_cost == taken_cost_ && (ending == Ending::kNothing || end().round_in_shot == 0));
   };
   const auto end_call = [](ProducerHandle* self) {
     self->calls_of_seal_--;
@@ -338,11 +364,7 @@ std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
       check(status.failure);
       if (!abandoned_ && status.settled_cost != taken_cost_) return false;
       asked = true;
-      seals_++;
-      knows_last_ = false;
-      closing_ |= and_close;
-      held_back_ = 0;
-      thread_.post([this, and_close] { core_->seal(and_close); });
+      ask_to_finish(ending);
     }
     const Status& status = this->status();
     if (sealing(status)) {

@@ -32,6 +32,12 @@ class ProducerHandle final : public StreamHandle {
   bool flush(Duration timeout);
   void abandon();
   std::optional<Position> seal(bool and_close, Duration timeout);
+  /// Drops what isn't saved, as a seal after `abandon` does, but leaves the shot unfinished. It never waits:
+  /// call it until it returns true.
+  bool drop_unsaved();
+  /// Throws `Error` if a newer producer had opened the stream before this call. Call it before appending.
+  /// False on a timeout.
+  bool prove_latest(Duration timeout);
 
   /// A user who was told that the shot can't fit may have had the limit raised since. So call this before
   /// `flush` or `seal`: it asks the nodes again, and waits for their word. False on a timeout, after which
@@ -70,25 +76,20 @@ class ProducerHandle final : public StreamHandle {
   /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
   void take(const std::deque<RoundBatch>& batches, uint64_t held_back,
             ProducerCore::Code code = ProducerCore::Code::kExact);
-  /// Creates a stream that only keeps a model (rounds/named_model.h). If there is one of that name, it finds
-  /// it, calls `check_owner`, and only then deletes it. So a producer that was fenced never deletes its
-  /// successor's.
-  void replace_side_stream(const StreamName& name, const Model& model,
-                           const std::function<void()>& check_owner);
-  /// Whether one of the side streams of the stream with this name keeps that model.
-  bool has_side_stream_with(const StreamName& name, const Model& model);
   /// The notes (rounds/notes.h) of the stream's batches, from the one that holds round `from`, which no
   /// cursor has passed. Call it before appending. It throws as `Client`'s methods do.
   std::vector<Blob> read_notes(Round from);
 
  private:
   using State = ProducerCore::State;
+  using Ending = ProducerCore::Ending;
   struct Status : ProducerCore::Status {
     std::string failure;
   };
 
   /// On the loop.
   void publish();
+  std::optional<Position> finish(Ending ending, Duration timeout);
 
   // These are called with the lock.
 
@@ -102,6 +103,7 @@ class ProducerHandle final : public StreamHandle {
     return status.refusal && status.refusal->is_hopeless && !sealing(status);
   }
   bool drops_unsaved(const Status& status, bool and_close) const;
+  void ask_to_finish(Ending ending);
   void check_open(const Status& status) const;
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();

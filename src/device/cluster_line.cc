@@ -3,8 +3,8 @@
 #include "client/producer.h"
 #include "client/recutting_producer.h"
 #include "device/line.h"
+#include "device/noise_sides.h"
 #include "device/note.h"
-#include "rounds/named_model.h"
 #include "rounds/notes.h"
 
 namespace seamgrid::device {
@@ -18,17 +18,25 @@ bool is_form_of(const Model& stored, const Model& model) {
   return false;
 }
 
+bool is_device_note(const Blob& note) { return !named_model(note.view()); }
+
+Cursor cursor_of(const roundlog::SavedCursor& saved) {
+  const ByteView state = saved.state.view();
+  return {saved.progress.position, Bytes(state.begin(), state.end())};
+}
+
+/// Opening takes three steps, of which only the first two may refuse:
+/// 1. It checks what the stream holds.
+/// 2. It reserves room: the stream itself, and a side stream for its first noise.
+/// 3. It fences the producer, and then the consumer, for as long as no newer producer has fenced it in turn.
 class ClusterLine final : public Line {
  public:
-  ClusterLine(const Model& model, const DeviceOptions& options, std::function<void()> on_readable)
+  ClusterLine(const Model& model, const DeviceOptions& options, const Opening& opening,
+              std::function<void()> on_readable)
       : name_(options.stream),
-        producer_(options.cluster->open_producer_handle(
-            options.stream, model, {.rule = options.rule, .low_latency = options.low_latency},
-            [&](const Model& stored) {
-              if (!is_form_of(stored, model))
-                throw Error("stream \"{}\" has an earlier release's model, so it is no device's", name_.name);
-            })),
-        consumer_(options.cluster->open_consumer_handle(options.stream, {}, on_readable)) {
+        sides_(options.cluster->stored(name_), name_.name),
+        producer_(open_producer(model, options, opening)),
+        consumer_(options.cluster->open_consumer_handle(name_, {}, on_readable, {}, &*producer_)) {
     producer_->watch([on_readable = std::move(on_readable)](Round) { on_readable(); });
     if (options.refuses_ahead) producer_->refuse_ahead();
   }
@@ -44,20 +52,15 @@ class ClusterLine final : public Line {
       Bytes code(batch.defects.view().begin(), batch.defects.view().end());
       append_note(note_of(*named_), code);
       batch.defects = Blob(std::move(code));
-      named_until_[named_->side] = batch.extent.end().round;
+      sides_.note_use(*named_, batch.extent.end().round);
     }
     producer_->take(noted, 0, has_switched_ ? ProducerCore::Code::kExactApart : ProducerCore::Code::kExact);
     has_switched_ = false;
   }
-  std::function<void()> prepare(const Model& wanted) override {
-    const Model& model = stored_form_of(wanted);
-    std::optional<NamedModel> named;
-    if (model.bytes() != producer_->model().bytes()) {
-      named = {side_for(model.id()), model.id()};
-      producer_->replace_side_stream({name_.user, side_stream_name(name_.name, named->side)}, model,
-                                     [this] { prove_unfenced(); });
-      side_models_[named->side] = named->id;
-    }
+  std::function<void()> prepare(const Model& model) override {
+    const std::optional<NamedModel> named = sides_.keep(
+        model,
+        {producer_->model(), named_, consumer_->saved().progress.first_needed, [this] { prove_unfenced(); }});
     return [this, named] {
       named_ = named;
       has_switched_ = true;
@@ -78,16 +81,14 @@ class ClusterLine final : public Line {
   bool saves() const override { return !process_.inherited(); }
   Past past() override {
     const roundlog::SavedCursor saved = consumer_->saved();
-    const ByteView state = saved.state.view();
-    cursor_ = {saved.progress.position, Bytes(state.begin(), state.end())};
-    Past past{cursor_};
+    cursor_ = cursor_of(saved);
+    Past past{cursor_, producer_->last()};
     for (const Blob& note : producer_->read_notes(saved.progress.first_needed)) {
       const std::optional<NamedModel> named = named_model(note.view());
       if (!named) {
         past.notes.push_back(note);
       } else if (!past.notes.empty()) {
-        named_until_[named->side] = unpack<Note>(past.notes.back().view()).end;  // That of the same batch.
-        side_models_[named->side] = named->id;
+        sides_.recall(*named, unpack<Note>(past.notes.back().view()).end);  // That of the same batch.
       }
     }
     return past;
@@ -97,9 +98,17 @@ class ClusterLine final : public Line {
   bool recheck_room(Duration timeout) override { return producer_->recheck_room(timeout); }
   bool abandoned(bool and_close) override { return producer_->abandoned(and_close); }
   bool may_yet_abandon() override { return producer_->may_yet_abandon(); }
-  bool drop_unsaved() override {
-    producer_->abandon();
-    return producer_->seal(false, Duration::zero()).has_value();
+  bool drop_unsaved() override { return producer_->drop_unsaved(); }
+  bool has_saved_seal(const Position& end) override {
+    try {
+      return end <= producer_->acknowledged_until() || producer_->flush(Duration::zero());
+    } catch (const ShotLacksRoom&) {
+      throw ShotLacksRoom(
+          "{}: the shot can't be sealed, since nodes of release 0.4.0 have no room for the last rounds of "
+          "its "
+          "acknowledged blocks. Have the limit raised, or upgrade those nodes, and seal again",
+          producer_->title());
+    }
   }
   void confirm(const Cursor& cursor) override {
     const std::lock_guard lock(mutex_);
@@ -127,30 +136,26 @@ class ClusterLine final : public Line {
   }
 
  private:
-  /// Noise that an earlier release gave this stream keeps the model that it had then.
-  const Model& stored_form_of(const Model& model) {
-    const Model* const former = model.former();
-    if (former == nullptr || model.bytes() == producer_->model().bytes() ||
-        std::ranges::count(side_models_, model.id()) != 0)
-      return model;
-    const bool is_stored = former->bytes() == producer_->model().bytes() ||
-                           std::ranges::count(side_models_, former->id()) != 0 ||
-                           producer_->has_side_stream_with(name_, *former);
-    return is_stored ? *former : model;
-  }
-
-  /// The side stream that has the model, or else a free one.
-  uint32_t side_for(const std::string& model_id) {
-    if (const auto same = std::ranges::find(side_models_, model_id); same != side_models_.end())
-      return same - side_models_.begin();
-    const Round first_needed = consumer_->saved().progress.first_needed;
-    for (uint32_t side = 0; side < kSideStreams; side++) {
-      if (named_until_[side] <= first_needed && !(named_ && named_->side == side)) return side;
-    }
-    throw Error(
-        "{}: its unread rounds already have {} kinds of new noise, the limit. Read their updates and flush "
-        "first",
-        producer_->title(), kSideStreams);
+  std::shared_ptr<ProducerHandle> open_producer(const Model& model, const DeviceOptions& options,
+                                                const Opening& opening) {
+    const StoredStream stream = options.cluster->stored(name_);
+    std::vector<Blob> notes;
+    const bool exists = stream.check([&](const wire::Glance& glance) {
+      Past past{cursor_of(glance.cursor), glance.last};
+      std::optional<std::vector<Blob>> all = stream.notes_up_to(glance);
+      if (!all && glance.last)  // A running device is ahead of this one, which makes do with the last batch.
+        past.first_noted = glance.notes ? glance.last->first.round : glance.last->end().round;
+      notes = all ? *std::move(all) : glance.notes.value_or(std::vector<Blob>());
+      std::ranges::copy_if(notes, std::back_inserter(past.notes), is_device_note);
+      opening.check(past);
+    });
+    const auto before_fencing = [&](const Model& stored) {
+      if (!is_form_of(stored, model))
+        throw Error("stream \"{}\" has an earlier release's model, so it is no device's", name_.name);
+      if (exists && opening.first_noise) sides_.reserve(opening.first_noise(stored), stored, notes);
+    };
+    return options.cluster->open_producer_handle(
+        name_, model, {.rule = options.rule, .low_latency = options.low_latency}, before_fencing);
   }
 
   /// Only the stream's latest device can save a cursor.
@@ -165,6 +170,7 @@ class ClusterLine final : public Line {
 
   const ProcessLocal<void> process_{nullptr};  ///< In a forked child, all else throws.
   const StreamName name_;
+  NoiseSides sides_;
   OwnedHandle<ProducerHandle> producer_;
   OwnedHandle<ConsumerHandle> consumer_;
 
@@ -173,9 +179,6 @@ class ClusterLine final : public Line {
   // The writer's.
   std::optional<NamedModel> named_;
   bool has_switched_ = true;  ///< The next batch mustn't be joined to the last.
-  /// By side stream: the end of the last batch that names it.
-  std::array<std::atomic<Round>, kSideStreams> named_until_{};
-  std::array<std::string, kSideStreams> side_models_;  ///< Their ids, where they are known.
 
   std::mutex mutex_;
   Cursor cursor_;  ///< The last that was confirmed. Guarded by it.
@@ -184,8 +187,8 @@ class ClusterLine final : public Line {
 }  // namespace
 
 std::unique_ptr<Line> open_cluster_line(const Model& model, const DeviceOptions& options,
-                                        std::function<void()> on_readable) {
-  return std::make_unique<ClusterLine>(model, options, std::move(on_readable));
+                                        const Opening& opening, std::function<void()> on_readable) {
+  return std::make_unique<ClusterLine>(model, options, opening, std::move(on_readable));
 }
 
 }  // namespace seamgrid::device

@@ -5,52 +5,12 @@
 #include <future>
 
 #include "base/pack.h"
-#include "protocol/messages.h"
+#include "device/resumption.h"
 #include "rounds/codec.h"
-#include "rounds/named_model.h"
 
 namespace seamgrid {
 namespace device {
 namespace {
-
-template <class Record>
-Record unpack_record(ByteView bytes) {
-  std::tuple<uint32_t> format;
-  try {
-    format = unpack<decltype(format)>(bytes);
-  } catch (const Error&) {  // It is told of below.
-  }
-  if (std::get<0>(format) == kFormat || std::get<0>(format) == kProgramCursorFormat)
-    return unpack<Record>(bytes);
-  if (std::get<0>(format) >> 8 == kFormat >> 8)
-    throw Error("a later release's device has used it; upgrade this one");
-  throw Error("its cursor or its rounds aren't a device's");
-}
-
-constexpr const char* kOthers =
-    "its unread rounds are of a program with other blocks or observables. Read them with that one first";
-
-/// c689fd7a saved no fingerprint.
-bool is_others(uint64_t saved, uint64_t own) { return saved != 0 && saved != own; }
-
-/// Those of the checks of `Core::resume` that need only the cursor and the last note.
-void check_glance(const wire::Glance& glance, const Converter& converter, uint64_t fingerprint) {
-  const Position& read_until = glance.cursor.progress.position;
-  if (glance.cursor.state.size() != 0 &&
-      is_others(unpack_record<SavedState>(glance.cursor.state.view()).fingerprint, fingerprint) &&
-      read_until.round_in_shot != 0)
-    throw Error(kOthers);
-  if (!glance.last || !glance.notes || glance.last->end().round <= read_until.round) return;
-  // Batches may have been joined, and each may also name a model.
-  const auto last = std::find_if(glance.notes->rbegin(), glance.notes->rend(),
-                                 [](const Blob& note) { return !named_model(note.view()); });
-  if (last == glance.notes->rend())
-    throw Error("its unread rounds from {} on aren't a device's",
-                std::max(read_until.round, glance.last->first.round));
-  const Note note = unpack_record<Note>(last->view());
-  if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
-  if (glance.last->end().round_in_shot != 0) converter.check_is_own(note.converter, *glance.last);
-}
 
 /// Its errors name the stream.
 void for_resuming(const std::string& name, const std::function<void()>& step) {
@@ -64,87 +24,44 @@ void for_resuming(const std::string& name, const std::function<void()>& step) {
 }  // namespace
 
 Core::Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
-           std::unique_ptr<Interpreter> interpreter)
+           std::unique_ptr<Interpreter> interpreter, const std::function<Model(const Model&)>& first_noise)
     : name_(options.stream.name),
       refuses_ahead_(options.refuses_ahead),
       check_interrupt_(options.check_interrupt),
       event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      line_(open_line(model, options, *converter, *interpreter)),
+      line_(open_line(model, options, *converter, *interpreter, first_noise)),
       model_(std::make_shared<const Model>(line_->saves() ? *line_->stored_model() : model)),
       converter_(std::move(converter)),
       interpreter_(std::move(interpreter)) {
-  if (event_.get() < 0) throw Error("can't open a device: this process has too many files open");
   const Past past = line_->past();
-  for_resuming(name_, [&] { resume(past); });
+  for_resuming(name_, [&] { resume(past, options.is_same_program); });
   line_->before_saving([this] { send_or_report(); });
 }
 
 std::unique_ptr<Line> Core::open_line(const Model& model, const DeviceOptions& options,
-                                      const Converter& converter, const Interpreter& interpreter) {
+                                      const Converter& converter, const Interpreter& interpreter,
+                                      const std::function<Model(const Model&)>& first_noise) {
+  if (event_.get() < 0) throw Error("can't open a device: this process has too many files open");
   if (options.cluster == nullptr) return open_local_line(model, options, [this] { on_readable(); });
-  options.cluster->check_stream(options.stream, [&](const wire::Glance& glance) {
-    for_resuming(name_, [&] { check_glance(glance, converter, interpreter.fingerprint()); });
-  });
-  return open_cluster_line(model, options, [this] { on_readable(); });
+  const auto check = [&](const Past& past) {
+    for_resuming(name_, [&] { plan_resumption(past, converter, interpreter, options.is_same_program); });
+  };
+  return open_cluster_line(model, options, {check, first_noise}, [this] { on_readable(); });
 }
 
-void Core::resume(const Past& past) {
+void Core::resume(const Past& past, bool is_same_program) {
+  Resumption plan = plan_resumption(past, *converter_, *interpreter_, is_same_program);
   read_until_ = past.cursor.position;
-  // `recover` may have left a cursor without its state. A shot under way can then give no answers.
-  const bool has_state = !past.cursor.state.empty();
-  saved_ = has_state ? unpack_record<SavedState>(past.cursor.state) : SavedState{.failed = true};
-  const bool is_partial = saved_.format != interpreter_->format();
-  saved_.failed |= is_partial && interpreter_->outdates_earlier_states();
-  const uint64_t fingerprint = interpreter_->fingerprint();
-  if (is_others(saved_.fingerprint, fingerprint)) {
-    if (read_until_.round_in_shot != 0) throw Error(kOthers);
-    saved_.interpreter.clear();
-  }
-  saved_.fingerprint = fingerprint;
-  saved_.format = interpreter_->format();
+  const Position end = past.last.value_or(Extent{}).end();
+  if (end.round < read_until_.round) throw Error("its cursor is past its last round, {}", end.round);
+  saved_ = std::move(plan.saved);
+  others_ = std::move(plan.others);
   interpreter_->start_shot();
-  if (read_until_.round_in_shot == 0) saved_.failed = false;
-  if ((has_state && read_until_.round_in_shot != 0) || !saved_.interpreter.empty())
-    interpreter_->restore(saved_.interpreter);
-  if (is_partial && read_until_.round != 0) interpreter_->doubt_past();
-  const std::optional<Extent> last_batch = line_->last();
-  const Position end = last_batch ? last_batch->end() : Position{};
-  std::deque<Reading> readings;
-  Note last{.end = read_until_.round};
-  // Of what c689fd7a stored, only a batch that ends in mid-shot tells its program. Each other goes with the
-  // one before.
-  std::optional<bool> is_own;
-  bool has_own = false;
-  for (const Blob& bytes : past.notes) {
-    Note note = unpack_record<Note>(bytes.view());
-    if (note.first > last.end) break;
-    if (note.fingerprint != 0) {
-      is_own = note.fingerprint == fingerprint;
-    } else if (const std::optional<bool> told = converter_->wrote(note)) {
-      if (!is_own && !*told && note.first > read_until_.round) others_[note.first] = read_until_.round;
-      is_own = told;
-    }
-    if (note.end > read_until_.round) {
-      if (is_others(note.fingerprint, fingerprint)) throw Error(kOthers);
-      has_own |= is_own == true;
-      if (is_own == false) {
-        others_[note.end] = note.first;
-      } else {
-        converter_->add_unnoted(note);
-      }
-    }
-    for (Reading& reading : note.readings) {
-      interpreter_->check(reading);
-      if (reading.round >= read_until_.round) readings.push_back(std::move(reading));
-    }
-    last = std::move(note);
-  }
-  // If both programs have unread rounds, refusing each would leave them unreadable.
-  if (!others_.empty() && !has_own) throw Error(kOthers);
-  if (last.end != end.round) throw Error("its unread rounds from {} on aren't a device's", last.end);
-  if (end.round_in_shot != 0) converter_->restore(last.converter, *last_batch);
-  for (const Reading& reading : readings) converter_->recall(reading);
-  outbox_.emplace(*line_, *converter_, model_->windowing(), fingerprint, std::move(readings));
+  if (plan.restores_interpreter) interpreter_->restore(saved_.interpreter);
+  if (plan.doubts_past) interpreter_->doubt_past();
+  if (end.round_in_shot != 0) converter_->restore(plan.converter, *past.last);
+  for (const Reading& reading : plan.readings) converter_->recall(reading);
+  outbox_.emplace(*line_, *converter_, model_->windowing(), saved_.fingerprint, std::move(plan.readings));
 }
 
 Core::~Core() {
@@ -197,7 +114,8 @@ void Core::use_model(const Model& model, const std::function<void(Converter&)>& 
 
 bool Core::knows_end() {
   if (is_dropping_ && line_->drop_unsaved()) {
-    outbox_->rewind();
+    outbox_->seal_saved();
+    awaited_seal_ = outbox_->next();
     is_dropping_ = false;
   }
   return !is_dropping_;
@@ -216,7 +134,7 @@ bool Core::seal(bool and_close, Duration timeout) {
   std::unique_lock lock(writing_);
   is_dropping_ = is_dropping_ || line_->abandoned(and_close);
   if (!is_dropping_) outbox_->seal();
-  const bool was_closed = std::exchange(is_closed_, is_closed_ || and_close);
+  is_closed_ |= and_close;
   lock.unlock();
   on_readable();  // An outcome that is awaited may now never come.
   const auto is_sealed = [&] {
@@ -224,14 +142,14 @@ bool Core::seal(bool and_close, Duration timeout) {
     if (and_close) return knows_end();
     const bool is_in_doubt = line_->may_yet_abandon();  // The rounds that it held may lack room too.
     is_dropping_ = is_dropping_ || line_->abandoned(false);
-    return knows_end() && !is_in_doubt;
+    return knows_end() && !is_in_doubt && line_->has_saved_seal(awaited_seal_);
   };
   try {
     return readable_.wait(deadline - Clock::now(), is_sealed, check_interrupt_) &&
            (!and_close || line_->close(deadline - Clock::now()));
   } catch (const Error&) {
     lock.lock();
-    is_closed_ = was_closed;
+    if (and_close) is_closed_ = false;  // A stream that did close refuses rounds by itself.
     throw;
   }
 }

@@ -37,9 +37,9 @@ class Interpreter {
 /// Invariant: once all is saved, it answers as one would that opened the stream again.
 class Core {
  public:
-  /// Goes on from whatever the stream holds.
+  /// Goes on from whatever the stream holds. For `first_noise`, see `Opening`.
   Core(const Model& model, const DeviceOptions& options, std::unique_ptr<Converter> converter,
-       std::unique_ptr<Interpreter> interpreter);
+       std::unique_ptr<Interpreter> interpreter, const std::function<Model(const Model&)>& first_noise = {});
   ~Core();
 
   /// Once there is room, calls `convert(converter, outbox)`.
@@ -84,10 +84,10 @@ class Core {
  private:
   friend DeviceStream;
 
-  /// It fences nobody for a stream that it can see it would refuse.
   std::unique_ptr<Line> open_line(const Model& model, const DeviceOptions& options,
-                                  const Converter& converter, const Interpreter& interpreter);
-  void resume(const Past& past);
+                                  const Converter& converter, const Interpreter& interpreter,
+                                  const std::function<Model(const Model&)>& first_noise);
+  void resume(const Past& past, bool is_same_program);
   /// The batches that would be unsent after that conversion. Nothing changes.
   std::deque<RoundBatch> rehearse(const std::function<void(Outbox&)>& convert_into);
   void on_readable();
@@ -117,12 +117,13 @@ class Core {
   const std::shared_ptr<const Model> model_;
   std::mutex preparing_;  ///< Held throughout `use_model`. Nobody blocks on it, so that Ctrl-C works.
 
-  std::mutex writing_;  ///< Guards these five. Nobody waits for anything else while holding either lock.
+  std::mutex writing_;  ///< Guards these six. Nobody waits for anything else while holding either lock.
   const std::unique_ptr<Converter> converter_;
   std::optional<Outbox> outbox_;
   DevicePosition reported_;
   bool is_closed_ = false;
   bool is_dropping_ = false;  ///< See `Line::drop_unsaved`.
+  Position awaited_seal_;     ///< The end of the last seal that dropped rounds.
 
   std::mutex reading_;  ///< Guards the rest.
   const std::unique_ptr<Interpreter> interpreter_;
@@ -131,7 +132,7 @@ class Core {
   bool unread_failed_ = false;
   std::vector<Reading> readings_;
   Position read_until_;
-  std::map<Round, Round> others_;  ///< The end and the start of each unread batch that another program wrote.
+  std::map<Round, Round> others_;  ///< As in `Resumption`.
   bool is_confirmed_ = true;
   SavedState saved_;
 };

@@ -52,17 +52,22 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
 
   const auto readout =
       for_the_circuit([&] { return device::SoftReadout(circuit, *soft_dem, model, length); });
-  Model steered = readout.steer(model, options.rule.value_or(kDefaultRule), keeps_windows);
+  const Model steered = readout.steer(model, options.rule.value_or(kDefaultRule), keeps_windows);
   const auto open_soft = [&] {
     return open(steered, readout.steps(), std::make_unique<device::SoftTape>(readout));
   };
   const std::optional<std::string>& found = readout.flaw();
   if (!found) return open_soft();
-  // An earlier release may have stored a stream of such a circuit, which can be read, sealed and closed. One
-  // with a revised model is another circuit's.
+  // An earlier release may have stored a stream of such a circuit. So may another circuit with the same
+  // model, whose device is still running. Only the caller knows which.
   flaw = "the circuit: " + *found;
   if (options.cluster == nullptr || !options.cluster->has_stream(options.stream)) throw Error("{}", flaw);
-  while (steered.version() == kRevisedVersion) steered = Model(*steered.former());
+  if (!options.drain) {
+    throw Error(
+        "{}. If an earlier release stored the stream with it, open it with `drain` to read, seal and close "
+        "it",
+        flaw);
+  }
   try {
     return open_soft();
   } catch (const Unavailable&) {

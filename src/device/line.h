@@ -9,7 +9,17 @@ namespace seamgrid::device {
 /// What earlier devices have left in a stream.
 struct Past {
   Cursor cursor;
-  std::vector<Blob> notes;  ///< From the cursor on.
+  std::optional<Extent> last;  ///< The stream's last batch.
+  std::vector<Blob> notes;     ///< From the cursor on, or from `first_noted` if that is later.
+  Round first_noted = 0;
+};
+
+/// All that may refuse a device. A line sees to both before it fences anybody.
+struct Opening {
+  /// Throws `Error` if the device can't go on from there. The stream may yet move on.
+  std::function<void(const Past&)> check;
+  /// Unset, or makes of the stream's model the one that `prepare` will get first.
+  std::function<Model(const Model& stored)> first_noise;
 };
 
 /// Takes a stream's rounds to where they are decoded, and brings back their corrections. One thread may write
@@ -41,9 +51,11 @@ class Line {
   virtual bool recheck_room(Duration /*timeout*/) { return true; }
   virtual bool abandoned(bool /*and_close*/) { return false; }
   virtual bool may_yet_abandon() { return false; }
-  /// Seals the shot in which the saved rounds end, and gives up all others. It never waits: call it until it
-  /// returns true, and take nothing meanwhile.
+  /// Finds where the saved rounds end, and gives up all others. It never waits: call it until it returns
+  /// true, and take nothing meanwhile.
   virtual bool drop_unsaved() { return true; }
+  /// Whether the seal that followed, and ends there, is saved. Throws `Error` if it is refused.
+  virtual bool has_saved_seal(const Position& /*end*/) { return true; }
   virtual void confirm(const Cursor& /*cursor*/) {}
   virtual bool flush(Duration /*timeout*/) { return true; }
   virtual bool flush_cursor(Duration /*timeout*/) { return true; }
@@ -60,6 +72,6 @@ class Line {
 std::unique_ptr<Line> open_local_line(const Model& model, const DeviceOptions& options,
                                       std::function<void()> on_readable);
 std::unique_ptr<Line> open_cluster_line(const Model& model, const DeviceOptions& options,
-                                        std::function<void()> on_readable);
+                                        const Opening& opening, std::function<void()> on_readable);
 
 }  // namespace seamgrid::device

@@ -27,6 +27,8 @@ Outbox::Outbox(Line& line, Converter& converter, const Windowing& windowing, uin
       windowing_(windowing),
       note_{.format = kFormat, .fingerprint = fingerprint},
       sent_readings_(std::move(readings)) {
+  const Position end = line.last().value_or(Extent{}).end();
+  if (end.round_in_shot == 0) converter_.forget_from(end.round);
   rewind();
 }
 
@@ -40,19 +42,19 @@ Outbox::Outbox(const Outbox& other)
       note_(other.note_),
       noted_words_(other.noted_words_),
       unsent_(other.unsent_),
-      ends_(other.ends_) {}
+      ends_{{other.ends_.back().round, other.ends_.back().position}} {}
 
 void Outbox::rewind() {
   const std::optional<Extent> last = line_.last();
   next_ = last ? last->end() : Position{};
-  if (next_.round_in_shot == 0) converter_.forget_from(next_.round);
   open_ = {.first = next_, .shot_length = last ? last->shot_length : kEndless};
   rounds_.clear();
   note_.readings.clear();
   noted_words_ = 0;
   unsent_.clear();
   completes_window_ = false;
-  ends_ = {{next_, {next_.shot, converter_.converted()}}};
+  ends_ = {
+      {next_, {next_.shot, converter_.converted()}, next_.round_in_shot != 0 ? converter_.state() : Bytes()}};
   const std::lock_guard lock(mutex_);
   std::erase_if(sent_readings_, [&](const Reading& reading) { return reading.round >= next_.round; });
 }
@@ -115,7 +117,7 @@ void Outbox::cut() {
       converter_.add_unnoted(note_);
     }
     acknowledged();
-    ends_.push_back({next_, {next_.shot, is_mid_shot ? converter_.converted() : 0}});
+    ends_.push_back({next_, {next_.shot, is_mid_shot ? converter_.converted() : 0}, note_.converter});
     last_sent_ = Clock::now();
   }
   {
@@ -138,10 +140,22 @@ void Outbox::seal() {
   send();
 }
 
+void Outbox::seal_saved() {
+  const Extent last = line_.last().value_or(Extent{});
+  converter_.forget_from(last.end().round);
+  if (last.end().round_in_shot != 0) {
+    const auto saved = std::ranges::find(ends_, last.end(), &BatchEnd::round);
+    SG_CHECK(saved != ends_.end());
+    converter_.restore(saved->converter, last);
+  }
+  rewind();
+  seal();
+}
+
 DevicePosition Outbox::acknowledged() {
   const Position saved = line_.acknowledged_until();
-  while (ends_.size() > 1 && ends_[1].first <= saved) ends_.pop_front();
-  return ends_.front().second;
+  while (ends_.size() > 1 && ends_[1].round <= saved) ends_.pop_front();
+  return ends_.front().position;
 }
 
 void Outbox::take_readings(Round end, std::vector<Reading>& out) {

@@ -39,7 +39,7 @@ class Converter {
   virtual void recall(const Reading& /*reading*/) {}
   /// Gives the rounds that it can of those that it holds, since the shot will get no more.
   virtual void give_held_rounds(Outbox& outbox) = 0;
-  /// The stream now ends between shots, before that round. All that was taken beyond is gone.
+  /// The stream now ends before that round. The shot under way, and all that was taken beyond, is gone.
   virtual void forget_from(Round end) = 0;
 };
 
@@ -51,9 +51,6 @@ class Outbox {
          std::deque<Reading> readings);
   /// A draft, which gathers what that one would. It must send nothing.
   explicit Outbox(const Outbox& other);
-
-  /// Goes on from the line's last batch, and forgets all that came after it.
-  void rewind();
 
   /// Where the next round goes.
   const Position& next() const { return next_; }
@@ -74,13 +71,24 @@ class Outbox {
   void send();
   /// Sends, and ends any shot under way.
   void seal();
+  /// After `Line::drop_unsaved`: goes back to the line's last batch, and seals as a device would that had
+  /// just opened the stream. So all that was acknowledged gets its rounds.
+  void seal_saved();
 
-  DevicePosition sent() const { return ends_.back().second; }
+  DevicePosition sent() const { return ends_.back().position; }
   DevicePosition acknowledged();
   /// Moves out the readings of the rounds before `end`, which were sent. Unlike the rest, it is the reader's.
   void take_readings(Round end, std::vector<Reading>& out);
 
  private:
+  struct BatchEnd {
+    Position round;
+    DevicePosition position;
+    Bytes converter;  ///< As in the batch's `Note`.
+  };
+
+  /// Goes on from the line's last batch, which the converter has gone back to.
+  void rewind();
   void cut();
 
   Line& line_;
@@ -94,8 +102,7 @@ class Outbox {
   std::deque<RoundBatch> unsent_;
   bool completes_window_ = false;
   Time last_sent_;
-  /// Where each batch ends. Invariant: the first is acknowledged.
-  std::deque<std::pair<Position, DevicePosition>> ends_;
+  std::deque<BatchEnd> ends_;  ///< Invariant: the first is acknowledged.
 
   std::mutex mutex_;
   std::deque<Reading> sent_readings_;  ///< Guarded by it.

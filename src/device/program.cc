@@ -31,11 +31,18 @@ std::shared_ptr<const CompiledProgram> compile(std::span<const Block> blocks,
   }
 }
 
+/// For a stream with that model. Null is the program's own noise.
+Model model_with_noise(const device::NewNoise* noise, const Model& stored) {
+  return noise != nullptr ? revised_if_needed(noise->model.with_windowing(stored.windowing())) : stored;
+}
+
 std::unique_ptr<device::Core> make_core(const std::shared_ptr<const CompiledProgram>& program,
-                                        const Model& model, const DeviceOptions& options) {
+                                        const Model& model, const device::NewNoise* noise,
+                                        const DeviceOptions& options) {
   if (options.cluster != nullptr) check_progress_fits_cursor(*program);
   return std::make_unique<device::Core>(model, options, std::make_unique<ProgramConverter>(program),
-                                        std::make_unique<ProgramInterpreter>(program));
+                                        std::make_unique<ProgramInterpreter>(program),
+                                        std::bind_front(model_with_noise, noise));
 }
 
 }  // namespace
@@ -83,7 +90,7 @@ std::vector<uint32_t> Program::observables_of(std::string_view block) const {
 uint32_t Program::held_back() const { return compiled_->cover.reach.after; }
 
 ProgramRun::ProgramRun(const Program& program, const DeviceOptions& options)
-    : DeviceStream(make_core(program.compiled_, program.model_to_run(), options)),
+    : DeviceStream(make_core(program.compiled_, program.model_to_run(), program.noise_.get(), options)),
       program_(program.compiled_),
       in_use_(program) {
   if (program.noise_) use_noise(program);
@@ -99,9 +106,7 @@ void ProgramRun::set_noise(const Program& program) {
 }
 
 void ProgramRun::use_noise(const Program& program) {
-  const Model noisy =
-      program.noise_ ? revised_if_needed(program.noise_->model.with_windowing(model().windowing())) : model();
-  core_->use_model(noisy, [&](device::Converter& converter) {
+  core_->use_model(model_with_noise(program.noise_.get(), model()), [&](device::Converter& converter) {
     static_cast<ProgramConverter&>(converter).set_noise(program.noise_);
     in_use_ = program;
   });

@@ -27,6 +27,11 @@ struct DeviceOptions {
   bool low_latency = false;
   std::function<void()> check_interrupt;  ///< As in `ClientOptions`.
   bool refuses_ahead = false;             ///< For bindings: see `ProducerHandle::refuse_ahead`.
+  /// The caller's word that this very program wrote the stream's unread rounds, where release 0.3.0 saved
+  /// nothing that tells.
+  bool is_same_program = false;
+  /// Opens the stream of a soft circuit that this release refuses, only to read, seal and close it.
+  bool drain = false;
 };
 
 /// What one use of a program's block adds to an observable: the parity of its measurements, corrected.

@@ -181,6 +181,23 @@ void Proposer::note_predecessor(NodeId from, const Reply& reply) {
   earlier_owners_.insert({fenced->promised.owner, fenced->accepted.owner});
 }
 
+bool Proposer::is_level() const {
+  return placement().has_quorum([&](NodeId node) {
+    const auto found = generations_.find(node);
+    return found != generations_.end() && found->second >= greatest_seen_.generation;
+  });
+}
+
+uint32_t Proposer::wanted_leave() const {
+  const bool lacks_leave = options_.needs_leave && leave_ <= greatest_seen_.generation;
+  return lacks_leave && surveying_ && has_heard_quorum() && is_level() ? greatest_seen_.generation + 1 : 0;
+}
+
+void Proposer::give_leave(uint32_t generation, Time now) {
+  leave_ = std::max(leave_, generation);
+  if (surveying_ && next_survey() != epoch_) campaign(now);
+}
+
 /// An opener bids in a new generation only once a quorum has promised the one before. Every later opener then
 /// learns of that one, so it opens in no lower generation than any bid that was left on a minority.
 ///
@@ -188,13 +205,11 @@ void Proposer::note_predecessor(NodeId from, const Reply& reply) {
 /// it brings them there with that generation's least epoch, which is nobody's, and fences nobody in it.
 std::optional<Epoch> Proposer::next_survey() const {
   if (!is_opening()) return std::nullopt;
-  if (!has_heard_quorum()) return Epoch{.owner = options_.identity};
-  const auto is_level = [&](NodeId node) {
-    const auto found = generations_.find(node);
-    return found != generations_.end() && found->second >= greatest_seen_.generation;
-  };
-  if (placement().has_quorum(is_level)) return std::nullopt;
-  return Epoch{.generation = greatest_seen_.generation};
+  const Epoch question{.owner = options_.identity};
+  if (!has_heard_quorum()) return question;
+  if (!is_level()) return Epoch{.generation = greatest_seen_.generation};
+  if (options_.needs_leave && leave_ <= greatest_seen_.generation) return question;
+  return std::nullopt;
 }
 
 void Proposer::on_surveyed(const Reply& reply, Time now) {
@@ -206,7 +221,7 @@ void Proposer::on_surveyed(const Reply& reply, Time now) {
 }
 
 bool Proposer::is_successor(const Epoch& accepted) const {
-  return accepted > predecessor_ && !earlier_owners_.contains(accepted.owner) &&
+  return !options_.needs_leave && accepted > predecessor_ && !earlier_owners_.contains(accepted.owner) &&
          accepted.owner != options_.identity;
 }
 

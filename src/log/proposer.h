@@ -22,6 +22,8 @@ struct ProposerOptions {
   std::optional<Epoch> coordinates_for;
   /// To a node and back, while nothing is queued.
   std::function<Duration(NodeId)> round_trip = [](NodeId) { return Duration(); };
+  /// For the cursor writer of a client that is the stream's producer too: see `wanted_leave`.
+  bool needs_leave = false;
 };
 
 /// Paxos's proposer, which a writer and a cursor writer both are: winning an epoch from a quorum, and winning
@@ -49,6 +51,16 @@ class Proposer {
   bool superseded() const { return superseded_; }
   /// It is `superseded` because the replicas no longer have what they had acknowledged.
   bool found_loss() const { return found_loss_; }
+
+  /// Two clients that each open both ends of a stream could each win one, and both be stopped. So the cursor
+  /// goes to whoever has the producer. One that `needs_leave` bids in no generation without it, and yields to
+  /// no rival while it opens. This is the generation that it waits for, or 0.
+  ///
+  /// Give leave only after proving, later than this asked, that its producer is still the latest. A newer
+  /// producer then opens after this proposer's survey. So its cursor writer bids in no lower generation, and
+  /// once that has opened, this one's bid fences nobody however late it comes.
+  uint32_t wanted_leave() const;
+  void give_leave(uint32_t generation, Time now);
 
  protected:
   explicit Proposer(ProposerOptions options);
@@ -86,6 +98,8 @@ class Proposer {
   void on_disowned(NodeId from, bool lacks_read, Time now);
   bool has_heard_quorum() const;
   void note_predecessor(NodeId from, const Reply& reply);
+  /// Whether a quorum has promised the greatest generation that it has seen.
+  bool is_level() const;
   std::optional<Epoch> next_survey() const;
   void on_surveyed(const Reply& reply, Time now);
   bool is_successor(const Epoch& accepted) const;
@@ -114,6 +128,7 @@ class Proposer {
   Time answered_at_;  ///< By a replica that knows its placement, or when it last took one.
   Duration bid_interval_{};
   uint32_t defeats_ = 0;  ///< In a row.
+  uint32_t leave_ = 0;    ///< The greatest generation that it was given leave for.
   bool campaigning_ = true;
   bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
   bool generation_is_taken_ =

@@ -151,7 +151,9 @@ struct Refused {
   uint32_t retry_after_ms = 0;
   /// The room is taken by rounds that can't be decoded without more, so no reading will free it.
   bool is_hopeless = false;
-  SG_FIELDS(first_round, bound, retry_after_ms, is_hopeless)
+  /// The replica would still take a batch that seals the shot. Those of release 0.4.0 never would.
+  bool spares_seal = false;
+  SG_FIELDS(first_round, bound, retry_after_ms, is_hopeless, spares_seal)
 };
 
 /// Grows each time that a replica rejoins a stream.

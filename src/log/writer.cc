@@ -89,6 +89,13 @@ std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
 void Writer::seal(Time now) { finish(goal_ == Goal::kClose ? Goal::kClose : Goal::kSeal, now); }
 void Writer::close(Time now) { finish(Goal::kClose, now); }
 
+void Writer::rewind(Time now) {
+  SG_CHECK(goal_ != Goal::kClose);
+  goal_ = Goal::kOpen;
+  refusal_.reset();
+  campaign(now);
+}
+
 void Writer::finish(Goal goal, Time now) {
   if (superseded() || state() == State::kClosed) return;
   // Only a new epoch can make sure that an entry which a minority holds never turns up later.
@@ -232,7 +239,7 @@ Index Writer::end_of_next_append(const Follower& follower) const {
                                    cost_before(commit_) + window()});
   Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
   const auto would_refuse = [&](Index index) {
-    return follower.is_full && index >= std::max(commit_, base_) &&
+    return index >= std::max(commit_, base_) && lacks_room_for(follower, index) &&
            slots_[index - oldest()].entry.batch.extent.rounds != 0;
   };
   while (to < end_.mark.index && cost_before(to) < limit && !would_refuse(to)) ++to;
@@ -356,6 +363,7 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     stretch_ = std::min(unqueued, kLongestStretch);
     lately_committed_ +=
         static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
+    const uint64_t shot = acknowledged_.shot;
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.
@@ -363,6 +371,8 @@ void Writer::advance_commit(Duration unqueued, Time now) {
       follower.lacks_commit = may_wait && !follower.is_full && !contains(readers_, follower.node);
       if (!follower.lacks_commit) send_commit(follower);
     }
+    // What the replicas said of a shot that can't fit doesn't hold for the next.
+    if (acknowledged_.shot != shot && expects_hopeless_refusal()) forget_refusals(now);
     pursue_goal();
   }
   forget_old_entries(now);
@@ -391,10 +401,15 @@ void Writer::forget_old_entries(Time now) {
   }
 }
 
+bool Writer::lacks_room_for(const Follower& follower, Index index) const {
+  return follower.is_full && !(follower.refusal->spares_seal && index < end_.mark.index &&
+                               slots_[index - oldest()].entry.batch.extent.sealed);
+}
+
 /// A refusal lasts while the replica's allowance is far below what waits, or the producer would queue more.
 bool Writer::is_refusing(const Follower& follower) const {
-  return follower.is_full ||
-         (follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kWaitingBytes);
+  if (follower.is_full) return lacks_room_for(follower, commit_);
+  return follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kWaitingBytes;
 }
 
 void Writer::check_refusals() {
@@ -404,7 +419,7 @@ void Writer::check_refusals() {
   if (goal_ != Goal::kAppend || campaigning() || placement().has_quorum(may_take)) return;
   // A few replicas may go by an old limit, and one that has taken rounds since has taken its word back.
   const auto may_fit = [&](NodeId node) {
-    return !follower_of(node).is_full || !follower_of(node).refusal->is_hopeless;
+    return !lacks_room_for(follower_of(node), commit_) || !follower_of(node).refusal->is_hopeless;
   };
   const bool is_hopeless = !placement().has_quorum(may_fit);
   const Refused* latest = nullptr;

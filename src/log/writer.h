@@ -56,6 +56,9 @@ class Writer final : public Proposer {
   std::optional<Refused> lack_of_room(Time now);
   /// Abandons what is unacknowledged, of which a prefix may yet be saved, and seals an unfinished shot.
   void seal(Time now);
+  /// Abandons the same, but leaves the shot unfinished. It is `kOpening` until a quorum has answered anew, so
+  /// being open again also proves that no newer producer had opened the stream before this call.
+  void rewind(Time now);
   /// For a recovery coordinator, as soon as it is made: seals the shot only if no more has been written.
   void seal_if_ends_at(const Mark& end) { idle_end_ = end; }
   /// Keeps in touch between shots too, for a stream that lasts only while it has a client.
@@ -119,6 +122,8 @@ class Writer final : public Proposer {
   void advance_commit(Duration unqueued, Time now);
   void forget_old_entries(Time now);
   void commit_to(Index index, Time now);
+  /// Whether the replica has said that it has no room for this entry, which may be the next to come.
+  bool lacks_room_for(const Follower& follower, Index index) const;
   bool is_refusing(const Follower& follower) const;
   void check_refusals();
   void probe(Follower& follower, Time now);

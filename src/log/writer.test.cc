@@ -264,6 +264,31 @@ TEST_F(WriterTest, SendsWhatItHeldBackAsTheCommitPointMoves) {
   EXPECT_TRUE(writer.all_acknowledged());
 }
 
+/// A lone replica has said that no more of the shot fits. The parameter is whether it spares a seal.
+struct SealOfAHopelessShot : testing::TestWithParam<bool> {};
+
+TEST_P(SealOfAHopelessShot, IsSentWithItsRoundsOrRefusedAtOnce) {
+  size_t sent = 0;
+  const SendRequest send = [&](NodeId, const Request& request) {
+    if (const auto* append = std::get_if<Append>(&request.body)) sent += append->entries.size();
+  };
+  const Time now = Time() + 1h;
+  Writer writer({7, {7, {0}}, 1, send}, now);
+  const Epoch epoch{1, 1};
+  writer.receive(0, {7, {}, Fenced{{0, 1}}}, now);
+  writer.receive(0, {7, {}, Promise{epoch}}, now);
+  writer.receive(0, {7, {}, Appended{epoch, 0, 0, true}}, now);
+  ASSERT_FALSE(writer.offer({{{}, 1, kEndless}, Blob(Bytes(10))}, now));
+  const Refused full{.first_round = 1, .is_hopeless = true, .spares_seal = GetParam()};
+  writer.receive(0, {7, {}, Appended{.epoch = epoch, .held = 1, .counts = true, .full = full}}, now);
+
+  ASSERT_FALSE(writer.offer({{writer.end().position(), 2, kEndless, /*sealed=*/true}, Blob(Bytes(10))}, now));
+  EXPECT_EQ(sent, GetParam() ? 2U : 1U);
+  EXPECT_EQ(writer.refusal().value_or(Refused{}).is_hopeless, !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, SealOfAHopelessShot, testing::Bool());
+
 TEST_F(WriterTest, SavesAllThatItTookDuringAnOutage) {
   for (Node& node : nodes) node.crash();
   for (int i = 0; i < 32; ++i) ASSERT_FALSE(producer->offer(1, 1 << 20));

@@ -165,6 +165,8 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   if (std::exchange(stream.room_is_promised, false) && reached &&
       admission_.take_on_trust(id, batch.defects.size()))
     reached.reset();
+  // Only a seal makes such a shot readable, and it may bring the last rounds of acknowledged measurements.
+  if (reached && reached->is_hopeless && batch.extent.sealed) reached.reset();
   try {
     if (stream.model) check_batch(stream.model->model, stream.last_admitted, batch.extent);
   } catch (const Error& error) {
@@ -218,7 +220,8 @@ roundlog::Refused HeldStreams::refuse(HeldStream& stream, BoundReached reached) 
   }
   return {.bound = std::move(reached.bound),
           .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms),
-          .is_hopeless = reached.is_hopeless};
+          .is_hopeless = reached.is_hopeless,
+          .spares_seal = reached.is_hopeless};
 }
 
 bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {

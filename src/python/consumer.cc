@@ -4,6 +4,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 
+#include <array>
 #include <cmath>
 
 #include "base/pack.h"
@@ -19,6 +20,15 @@ namespace {
 /// A cursor's state is this version, whether the shot under way has failed, its packed observables so far,
 /// and then the user's own bytes.
 constexpr uint8_t kStateVersion = 1;
+/// This version has kMark after the observables.
+constexpr uint8_t kMarkedVersion = 2;
+constexpr std::array<uint8_t, 8> kMark{0xD1, 0x5E, 0xA3, 0x67, 0x1D, 0xC8, 0x9B, 0x40};
+
+/// A C++ consumer of release 0.2.0 didn't say that its state is bare, and a tally of 1 looks like version 1.
+/// It could read only the first two versions of models, and between shots the observables don't matter.
+bool needs_mark(const Model& model, const Position& at) {
+  return model.version() <= kModelVersion && at.round_in_shot != 0;
+}
 
 /// `peek_shots` takes no further batch once it has this many parts.
 constexpr size_t kMostParts = 1 << 16;
@@ -69,27 +79,39 @@ ShotTotal total_in(const roundlog::SavedCursor& cursor, const Model& model, std:
         "with the program that saved it, until it confirms the end of a shot",
         title, at.round_in_shot, at.shot);
   }
-  if (state[0] != kStateVersion) {
-    throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);
+  if (state[0] != kStateVersion && state[0] != kMarkedVersion) {
+    throw Error("the stream's cursor has format {}, but this package reads {} and {}", state[0],
+                kStateVersion, kMarkedVersion);
   }
   const uint32_t last_bits = model.observable_count() % 8;
-  if (state.size() < 2 + width || state[1] > 1 || (last_bits != 0 && state[1 + width] >> last_bits != 0))
+  const size_t marked = state[0] == kMarkedVersion ? kMark.size() : 0;
+  if (state.size() < 2 + width + marked || state[1] > 1 ||
+      (last_bits != 0 && state[1 + width] >> last_bits != 0) ||
+      !std::equal(kMark.begin(), kMark.begin() + marked, state.begin() + 2 + width))
     throw Error("{}: its cursor has the state of a program that isn't this package", title);
   ShotTotal total{std::vector<uint64_t>((width + 7) / 8), state[1] != 0};
   std::copy_n(state.data() + 2, width, reinterpret_cast<uint8_t*>(total.observables.data()));
   return total;
 }
 
+/// Whether nothing shows that the observables in this cursor, which `total_in` takes, are this package's.
+bool is_doubtful(const roundlog::SavedCursor& cursor, const Model& model) {
+  const ByteView state = cursor.state.view();
+  return needs_mark(model, cursor.progress.position) && state.size() >= 2 && state[0] == kStateVersion &&
+         state[1] == 0;
+}
+
 /// A consumer that gives corrections shot by shot. Reading has two steps, so that an interrupt loses nothing:
 /// a `peek` makes the result and leaves it in place, and `take` removes it.
 class PartConsumer {
  public:
-  PartConsumer(Client& client, const StreamName& name, bool finds_gaps)
+  PartConsumer(Client& client, const StreamName& name, bool finds_gaps, bool cursor_by_python)
       : consumer_(client.open_consumer_handle(
             name, {}, {}, std::bind_front(check_stream, std::ref(client), name, finds_gaps))),
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
-        tracker_(model_, total_in(handle().saved(), model_, handle().title())),
+        doubts_cursor_(!cursor_by_python && is_doubtful(handle().saved(), model_)),
+        tracker_(model_, first_total()),
         taken_until_(handle().saved().progress.position) {
     if (finds_gaps) gaps_.emplace(model_, handle().rule());
   }
@@ -101,12 +123,14 @@ class PartConsumer {
 
   ConsumerHandle& handle() const { return **consumer_; }
   const Model& model() const { return model_; }
+  bool doubts_cursor() const { return doubts_cursor_; }
   bool finished() const { return handle().finished() && unread_.empty(); }
 
   auto saved() const {
     const roundlog::SavedCursor cursor = handle().saved();
     const ByteView state = cursor.state.view();
-    const size_t header = cursor.is_bare ? 0 : std::min(header_size(), state.size());
+    const size_t header =
+        cursor.is_bare || state.empty() ? 0 : std::min(header_size(state[0] == kMarkedVersion), state.size());
     return std::tuple(to_tuple(cursor.progress.position), to_python(state.subspan(header)));
   }
 
@@ -191,7 +215,7 @@ class PartConsumer {
       throw Error("{}: can't confirm round {}, having read up to round {}", stream.title(), receipt.end.round,
                   taken_until_.round);
     }
-    if (const size_t room = kMaxCursorState - std::min(header_size(), kMaxCursorState);
+    if (const size_t room = kMaxCursorState - std::min(header_size(/*is_marked=*/true), kMaxCursorState);
         own_state.size() > room) {
       throw Error("the state has {} bytes, but at most {} can be saved", own_state.size(), room);
     }
@@ -211,7 +235,13 @@ class PartConsumer {
     });
   }
 
-  size_t header_size() const { return 2 + width_; }
+  ShotTotal first_total() const {
+    ShotTotal total = total_in(handle().saved(), model_, handle().title());
+    total.failed |= doubts_cursor_;
+    return total;
+  }
+
+  size_t header_size(bool is_marked) const { return 2 + width_ + (is_marked ? kMark.size() : 0); }
 
   ByteView observables_of(const Parts& batch, size_t part) const {
     return ByteView(batch.observables).subspan(part * width_, width_);
@@ -231,10 +261,12 @@ class PartConsumer {
   }
 
   nb::bytes receipt_of(const Parts& batch, size_t part) const {
-    Bytes header{kStateVersion, batch.parts[part].failed};
+    const Position end = batch.parts[part].extent.end();
+    const bool is_marked = needs_mark(model_, end);
+    Bytes header{is_marked ? kMarkedVersion : kStateVersion, batch.parts[part].failed};
     std::ranges::copy(observables_of(batch, part), std::back_inserter(header));
-    return to_python(
-        pack(Receipt{handle().stream_identity(), batch.parts[part].extent.end(), Blob(std::move(header))}));
+    if (is_marked) std::ranges::copy(kMark, std::back_inserter(header));
+    return to_python(pack(Receipt{handle().stream_identity(), end, Blob(std::move(header))}));
   }
 
   bool has_unread(Seconds timeout) {
@@ -289,7 +321,8 @@ class PartConsumer {
 
   std::optional<OwnedHandle<ConsumerHandle>> consumer_;
   const Model model_;
-  const size_t width_;  ///< Of packed observables.
+  const size_t width_;        ///< Of packed observables.
+  const bool doubts_cursor_;  ///< Then the shot that was under way has failed.
   ShotTracker tracker_;
   std::optional<StreamGaps> gaps_;
   std::deque<Parts> unread_;  ///< Invariant: each has a part that isn't taken.
@@ -303,7 +336,9 @@ class PartConsumer {
 
 void bind_consumer(nb::module_& module) {
   nb::class_<PartConsumer>(module, "Consumer")
-      .def(nb::init<Client&, const StreamName&, bool>(), WithoutGil())
+      .def(nb::init<Client&, const StreamName&, bool, bool>(), nb::arg(), nb::arg(), nb::arg(),
+           nb::arg("cursor_by_python") = false, WithoutGil())
+      .def_prop_ro("doubts_cursor", &PartConsumer::doubts_cursor)
       .def("model", [](const PartConsumer& self) { return self.model(); })
       .def("finished", &PartConsumer::finished)
       .def("obstacle", [](const PartConsumer& self) { return self.handle().obstacle(); })

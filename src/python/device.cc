@@ -40,15 +40,18 @@ void bind_stream(nb::module_& module) {
       .def(
           "__init__",
           [](DeviceOptions* self, Client* client, const StreamName& name,
-             std::optional<std::string_view> rule, bool low_latency, bool refuses_ahead) {
+             std::optional<std::string_view> rule, bool low_latency, bool refuses_ahead, bool is_same_program,
+             bool drain) {
             new (self) DeviceOptions{client,
                                      name,
                                      rule ? std::optional(parse_rule(*rule)) : std::nullopt,
                                      low_latency,
                                      check_interrupt,
-                                     refuses_ahead};
+                                     refuses_ahead,
+                                     is_same_program,
+                                     drain};
           },
-          nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg());
+          nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg(), nb::arg(), nb::arg());
   nb::class_<Update>(module, "Update")
       .def_prop_ro("shot", [](const Update& self) { return self.extent.first.shot; })
       .def_prop_ro("round", [](const Update& self) { return self.extent.first.round_in_shot; })

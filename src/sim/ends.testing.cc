@@ -71,7 +71,7 @@ void Producer::feed(bool may_close) {
     require(!options.job_rounds, "{}: the nodes have sealed a job's shot", stream_.checker.name());
     if (!closes) world_.count("shot sealed by the nodes");
     is_sealing_ = true;
-    return core_.seal(closes);
+    return core_.finish(closes ? ProducerCore::Ending::kClose : ProducerCore::Ending::kSeal);
   }
   while (!stream_.closing && end_->round < acknowledged_.round + kMostUnacknowledged) {
     const uint32_t rounds =

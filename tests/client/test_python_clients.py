@@ -372,9 +372,10 @@ def test_a_changed_circuit_changes_no_open_producer(cluster_file):
 
 
 def confirm_as_cpp_does(consumer, correction, state):
-    receipt = correction._receipt  # It ends in its header: a length, and here three bytes.
-    assert receipt[-5:-3] == b"\xc4\x03"
-    consumer._handle.confirm(receipt[:-4] + b"\0", state)
+    # The receipt ends in its header: a length, and here three bytes, or eleven in mid-shot.
+    receipt, size = correction._receipt, 11 if correction.end.round else 3
+    assert receipt[-size - 2 : -size] == bytes([0xC4, size])
+    consumer._handle.confirm(receipt[: -size - 1] + b"\0", state)
 
 
 LIKE_A_HEADER = (1 + 2**16).to_bytes(8, "little")

@@ -212,7 +212,8 @@ def test_held_rounds_are_dropped_only_by_a_seal_that_has_no_room(
 
         print(in_a_worker(work, 250))
     """)
-    without_room = "most" if ending == "seal" else "refused"
+    # A device's held rounds travel in one batch with its seal, which the nodes always take.
+    without_room = "all" if is_device else "most" if ending == "seal" else "refused"
     assert said.split() == ["all" if is_raised else without_room, "0"]
 
 

@@ -103,7 +103,7 @@ def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:
 
 
 def test_a_python_cursor_of_f6cc9c6_in_mid_shot_opens_whole(make_cluster: Callable[..., Cluster]) -> None:
-    """Its bytes are those of a C++ consumer's 64-bit tally of 1, so nothing may refuse those."""
+    """Its bytes are those of a C++ consumer's 64-bit tally of 1, so only the caller knows whose it is."""
     nodes, circuit = make_cluster(1, "--units", 1), memory(rounds=200)
     client = seamgrid.Cluster(nodes.file)
     producer = client.open_producer("q", circuit, core=64)
@@ -116,6 +116,6 @@ with seamgrid.Cluster({str(nodes.file)!r}).open_consumer("q") as consumer:
     subprocess.run([release("f6cc9c6") / ".venv" / "bin" / "python", "-c", script], check=True)
     producer.append_shots(np.zeros((1, circuit.num_detectors), bool))
     producer.close(120)
-    consumer = client.open_consumer("q")
+    consumer = client.open_consumer("q", cursor_by_python=True)
     assert (consumer.saved.position.round, consumer.saved.state) == (64, bytes(5))
     assert [each.observables.tolist() for each in consumer if each.completes_shot] == [[0]]

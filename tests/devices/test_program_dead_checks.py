@@ -116,7 +116,7 @@ print(sorted(edge for update in run for edge in update.edges.tolist()))
 """
     said = subprocess.check_output([release("c689fd7a") / ".venv/bin/python"], input=script, text=True)
     program = sg.Program(blocks, after=AFTER, core=core)
-    stored = edges_of(sg.Cluster(nodes.file).open_program("old", program), bits[:0])
+    stored = edges_of(sg.Cluster(nodes.file).open_program("old", program, is_same_program=True), bits[:0])
     assert said == f"{stored}\n" != f"{edges_of(program.open(), bits)}\n"
 
 

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ import stim
 import seamgrid as sg
 from device_circuits import surface_code
 from devices.test_device_reopening import AFTER, TIMEOUT, append, two_codes
+from harness import Cluster
 
 CIRCUIT = surface_code(3, 200)
 BITS = CIRCUIT.compile_sampler(seed=1).sample(1)[0]
@@ -63,6 +65,32 @@ def test_a_run_goes_on(cluster_file: Path) -> None:
     append(run, blocks, "start", "idle", "end")
     run.close(TIMEOUT)
     assert sum(update.completes_shot for update in run) == 2
+
+
+def test_a_run_goes_on_though_its_side_stream_is_free_but_its_user_has_no_room(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster, (blocks, program) = make_cluster(1, "--units", 1), two_codes()
+    first, second = (
+        program.with_noise({"idle": stim.Circuit(str(blocks["idle"]).replace("0.05", chance))})
+        for chance in ("0.01", "0.02")
+    )
+    client = sg.Cluster(cluster.file)
+    run = client.open_program("run", first)
+    append(run, blocks, "start", "idle")
+    cluster.run("user", "limit", "default", "--streams", 1)
+    with pytest.raises(sg.Error, match="can't be opened with new noise"):
+        client.open_program("run", second)
+    append(run, blocks, "end")
+    while not run.read(TIMEOUT).completes_shot:
+        pass
+    run.confirm(b"")
+    run.flush(TIMEOUT)
+
+    # The side stream that an opening reserves takes the old one's place.
+    cluster.run("user", "limit", "default", "--streams", 3)
+    for noisy in (second, first, second):
+        assert client.open_program("run", noisy).position == (1, 0)
 
 
 def append_as_one_batch(cluster_file: Path, name: str) -> None:

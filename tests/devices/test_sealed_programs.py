@@ -42,7 +42,7 @@ class Stream:
         )
 
     def open(self) -> seamgrid.ProgramRun:
-        return seamgrid.Cluster(self.file).open_program(self.name, self.program)
+        return seamgrid.Cluster(self.file).open_program(self.name, self.program, is_same_program=True)
 
     def run_old_release(self, path: list[str], ending: str) -> None:
         given = json.dumps([str(self.file), self.name, self.texts, AFTER, path, ending])

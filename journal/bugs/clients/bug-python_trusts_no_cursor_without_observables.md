@@ -14,4 +14,4 @@ shots gives its state whole.
 
 **Cost:** A byte in each cursor. The C++ consumer must read on to the end of a shot before Python can take over.
 
-**Left open:** [A cursor that 0.2.0 saved](../upgrades/bug-a_cpp_cursor_of_the_second_release_misleads_no_python_consumer.md) lacks the field.
+**Fixed later:** [A cursor that 0.2.0 saved](../upgrades/bug-a_cpp_cursor_of_the_second_release_misleads_no_python_consumer.md) lacks the field.

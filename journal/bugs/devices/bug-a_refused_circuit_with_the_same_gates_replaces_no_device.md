@@ -9,3 +9,5 @@
 **Test:** the script of this name.
 
 **Cost:** None. A stream that has version 5 can't show which circuit stored it, so there the circuit still opens, as it must to read it. [Very short shots](bug-a_refused_short_circuit_replaces_no_device.md) have that version in this release too.
+
+That guess by versions has since given way to the option `drain`.

@@ -1,4 +1,4 @@
-# Python misreads a cursor that a C++ consumer of 0.2.0 left in mid-shot: not fixed
+# Python misread a cursor that a C++ consumer of 0.2.0 left in mid-shot
 
 **Found by:** a model that wrote none of the code, reading [the fix for newer cursors](../clients/bug-python_trusts_no_cursor_without_observables.md).
 
@@ -25,6 +25,10 @@ A node could tell 0.2.0's cursors by their missing field, but the nodes of both 
 We also measured when the observables could be worked out again. With a core of 64 and batches of 10 rounds, a node still held the shot's start at a cursor of 64, but had discarded 6 of 19 batches at 128.
 So decoding again would pass the script, whose cursor is at 64, and fail for any later one past the shot's first batch. It wasn't built: every Python consumer that resumes would read behind its cursor, and the bug would stay.
 
-**Way round:** Let the C++ program confirm the end of a shot, or any position once it is built against this release, before Python takes over.
+**Fix:** Neither reading such a cursor nor refusing it is right, so the consumer resumes, warns, and marks that one shot `failed`. With `cursor_by_python=True` the shot is whole.
+New cursors in mid-shot carry eight marking bytes in the state itself, since nodes of 0.4.0 would drop a new field, and a new version number alone is also a tally of 2.
+0.2.0 could read no model above version 2, so cursors of other streams are trusted and keep their format. So do those between shots.
 
-**Script:** `a_cpp_cursor_of_the_second_release_misleads_no_python_consumer`.
+**Cost:** A Python consumer of any earlier release that stopped in mid-shot loses that shot's prediction, unless it gives the option once. Python of 0.4.0 refuses a marked cursor.
+
+**Tests:** `test_only_a_doubtful_cursor_fails_its_shot`, and the script of this name.

@@ -11,6 +11,6 @@ If two programs both have unread rounds, refusing each would leave the stream un
 
 **Cost:** None known.
 
-**Left open:** If every unread batch ends with a shot, as short shots' do, nothing tells the program. Such a note holds blocks, slots and parities, and no measurements.
+**Left open at first:** If every unread batch ends with a shot, as short shots' do, nothing tells the program. Such a note holds blocks, slots and parities, and no measurements.
 So two programs that read the logical bit from different qubits write the same bytes for shots with opposite answers. Refusing all such streams would lock out the right program too.
-`tests/bugs/open/an_edited_program_misreads_no_whole_batch_of_the_fourth_release.py` shows it.
+[Such streams now need the caller's word](bug-an_edited_program_misreads_no_whole_batch_of_the_fourth_release.md).

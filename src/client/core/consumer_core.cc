@@ -15,7 +15,7 @@ constexpr int64_t kQuietBytes = int64_t{16} << 10;
 ConsumerCore::ConsumerCore(ClientCore& core, StreamRecord record, Options options)
     : StreamEnd(core, Role::kConsumer, std::move(record), options.on_change),
       options_(std::move(options)),
-      cursor_writer_(proposer_options(), core.loop().now()) {}
+      cursor_writer_(proposer_options(options_.needs_leave), core.loop().now()) {}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): packing throws only for sizes that these messages can't have.
 ConsumerCore::~ConsumerCore() {
@@ -23,6 +23,11 @@ ConsumerCore::~ConsumerCore() {
   core_.consumers().remove(*this);
   route_->cancel_all();
   follow_route();
+}
+
+void ConsumerCore::give_leave(uint32_t generation) {
+  cursor_writer_.give_leave(generation, core_.loop().now());
+  touch();
 }
 
 void ConsumerCore::read_from(const Position& position) {
@@ -45,7 +50,10 @@ void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
 
 bool ConsumerCore::advance(Time now) {
   if (route_ && cursor_writer_.placement().version != placement_) core_.consumers().watch(*this);
-  if (!cursor_writer_.open()) return false;
+  if (!cursor_writer_.open()) {
+    const uint32_t wanted = cursor_writer_.wanted_leave();
+    return std::exchange(status_.wanted_leave, wanted) != wanted;
+  }
   if (!status_.start) {
     status_.start = cursor_writer_.saved().progress.position;
     if (!options_.waits) read_from(*status_.start);

@@ -20,12 +20,14 @@ class ConsumerCore final : public StreamEnd {
     /// Gets the corrections from the saved cursor on, in order. It must not destroy anything.
     std::function<void(CorrectionBatch)> on_corrections;
     std::function<void()> on_change;
-    bool waits = false;  ///< It asks for no corrections until `read_from`.
+    bool waits = false;        ///< It asks for no corrections until `read_from`.
+    bool needs_leave = false;  ///< See `Proposer::wanted_leave`.
   };
 
   struct Status {
     /// The cursor that it found. Set once earlier consumers are fenced.
     std::optional<Position> start;
+    uint32_t wanted_leave = 0;
     bool served = false;      ///< A node that it subscribed at has been ready.
     bool ended = false;       ///< The stream is closed, and all its corrections have come.
     std::string undecodable;  ///< Why no more will come, if no replica can decode the next window.
@@ -40,6 +42,7 @@ class ConsumerCore final : public StreamEnd {
 
   const Status& status() const { return status_; }
 
+  void give_leave(uint32_t generation);
   /// For one that `waits`, once `start` is set. An earlier consumer must have read up to there, from `start`
   /// or before.
   void read_from(const Position& position);

@@ -115,7 +115,7 @@ TEST_F(EarlyCorrections, OneOfOtherRoundsAtTheSameIndexIsAskedForAgain) {
 
 TEST_F(EarlyCorrections, OneOfRoundsThatASealAbandonsIsAskedForAgain) {
   correct(0, append());
-  producer->seal(/*and_close=*/false);
+  producer->finish(ProducerCore::Ending::kSeal);
   cluster.loop.run_for(30ms);
   EXPECT_THAT(delivered, IsEmpty());
   EXPECT_THAT(subscriptions(), ElementsAre(0, 0));

@@ -54,12 +54,14 @@ void ProducerCore::append(RoundBatch batch, Code code, bool ends_call) {
   touch();
 }
 
-void ProducerCore::seal(bool and_close) {
+void ProducerCore::finish(Ending ending) {
   seals_asked_++;
   queued_.clear();
   if (!failure().empty()) return;
   const Time now = core_.loop().now();
-  if (and_close) {
+  if (ending == Ending::kNothing) {
+    writer_.rewind(now);
+  } else if (ending == Ending::kClose) {
     writer_.close(now);
   } else if (writer_.state() != State::kSealing) {
     writer_.seal(now);

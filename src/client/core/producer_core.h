@@ -21,11 +21,14 @@ class ProducerCore final : public StreamEnd {
     kExactApart,  ///< The same, but not to the one before.
   };
 
+  /// What follows the last saved round, once the unsaved ones are dropped.
+  enum class Ending : uint8_t { kNothing, kSeal, kClose };
+
   struct Status {
     State state = State::kOpening;
     /// The end of the stream when it was opened or last sealed. The caller knows what it has appended since.
     std::optional<Extent> last;
-    uint64_t seals = 0;     ///< The calls of `seal` that are acknowledged.
+    uint64_t seals = 0;     ///< The calls of `finish` that are acknowledged.
     uint64_t rechecks = 0;  ///< The calls of `recheck` that have their answer.
     Round acknowledged = 0;
     Position acknowledged_until;  ///< The same, but it also moves with a seal that adds no round.
@@ -55,9 +58,9 @@ class ProducerCore final : public StreamEnd {
 
   /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
   void append(RoundBatch batch, Code code, bool ends_call = true);
-  /// Drops what is unacknowledged, of which a prefix may yet turn out to be saved, and seals an unfinished
-  /// shot. Append nothing until `seals` counts it.
-  void seal(bool and_close);
+  /// Drops what is unacknowledged, of which a prefix may yet turn out to be saved. Append nothing until
+  /// `seals` counts it.
+  void finish(Ending ending);
   /// Finds out whether the nodes refuse under the limits that hold now. It has its answer once they say that
   /// the shot can't fit, or save more of it.
   void recheck();

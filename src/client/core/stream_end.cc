@@ -19,12 +19,13 @@ StreamEnd::StreamEnd(ClientCore& core, Role role, StreamRecord record, std::func
 
 StreamEnd::~StreamEnd() { core_.remove(*this); }
 
-roundlog::ProposerOptions StreamEnd::proposer_options() {
+roundlog::ProposerOptions StreamEnd::proposer_options(bool needs_leave) {
   return {.stream = record_.id,
           .placement = placement_of(record_),
           .identity = core_.loop().random(),
           .send = std::bind_front(&StreamEnd::send, this),
-          .round_trip = std::bind_front(&Links::round_trip, &core_.links())};
+          .round_trip = std::bind_front(&Links::round_trip, &core_.links()),
+          .needs_leave = needs_leave};
 }
 
 void StreamEnd::send(NodeId to, const roundlog::Request& request) {

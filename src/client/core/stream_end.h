@@ -45,7 +45,7 @@ class StreamEnd {
   /// this.
   StreamEnd(ClientCore& core, Role role, StreamRecord record, std::function<void()> on_change);
 
-  roundlog::ProposerOptions proposer_options();
+  roundlog::ProposerOptions proposer_options(bool needs_leave = false);
   void touch();
 
   ClientCore& core_;

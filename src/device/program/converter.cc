@@ -27,7 +27,8 @@ ProgramConverter::ProgramConverter(std::shared_ptr<const CompiledProgram> progra
       code_(program_->model),
       own_dead_checks_(find_dead_checks(program_->cover, program_->model)),
       tape_(program_->lookback),
-      noted_until_(program_->observables) {}
+      noted_until_(program_->observables),
+      appended_until_(program_->observables) {}
 
 void ProgramConverter::check(BlockId block, const Measurements& piece) const {
   const std::string& name = order_.names[block];
@@ -65,6 +66,8 @@ void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& 
   tape_.append(piece.bits);
   if (shot_.taken++ == 0) shot_.sweep_bits.assign(piece.sweep_bits.begin(), piece.sweep_bits.end());
   shot_.path.push_back(block);
+  for (const uint32_t observable : program_->frames.own_observables(block))
+    appended_until_[observable] = {outbox.next().shot, shot_.taken};
   BlockBits& parities = shot_.parities.emplace_back();
   for (const auto& [bit, back] : program_->inclusions[block]) {
     if (tape_.latest(back)) flip_bit(parities, bit);
@@ -89,10 +92,6 @@ Round ProgramConverter::noted_until(uint32_t observable) const {
   };
   const bool is_held = std::ranges::any_of(std::span(shot_.path).last(shot_.parities.size()), includes);
   return is_held ? kHeld : noted_until_[observable];
-}
-
-void ProgramConverter::set_noted_until(BlockId block, Round round) {
-  for (const uint32_t observable : program_->frames.own_observables(block)) noted_until_[observable] = round;
 }
 
 std::optional<bool> ProgramConverter::wrote(const Note& note) const {
@@ -131,7 +130,9 @@ Unnoted ProgramConverter::unnoted(const Note& note) const {
 
 void ProgramConverter::recall(const Reading& reading) {
   for (const uint32_t observable : reading.unnoted.observables) noted_until_[observable] = reading.round + 1;
-  if (reading.block) set_noted_until(*reading.block, reading.round + 1);
+  if (!reading.block) return;
+  for (const uint32_t observable : program_->frames.own_observables(*reading.block))
+    noted_until_[observable] = reading.round + 1;
 }
 
 void ProgramConverter::note_blocks(bool all, Outbox& outbox) {
@@ -140,7 +141,11 @@ void ProgramConverter::note_blocks(bool all, Outbox& outbox) {
     if (!all && order_.rounds_in(BlockPathView(shot_.path).substr(0, use)) > shot_.round) break;
     outbox.note({.parities = {shot_.parities[0].begin(), shot_.parities[0].end()}, .block = shot_.path[use]});
     shot_.parities.erase(shot_.parities.begin());
-    set_noted_until(shot_.path[use], outbox.next().round + 1);
+    for (const uint32_t observable : program_->frames.own_observables(shot_.path[use])) {
+      // After going back to a saved state, no block that it holds may pass for a later one that was dropped.
+      if (appended_until_[observable] <= DevicePosition{outbox.next().shot, shot_.taken})
+        noted_until_[observable] = outbox.next().round + 1;
+    }
   }
 }
 
@@ -191,8 +196,9 @@ void ProgramConverter::forget_shot() {
 }
 
 std::function<void()> ProgramConverter::checkpoint() {
-  return [this, before = std::tuple(tape_.trimmed(), shot_, noted_until_, next_slot_)]() mutable {
-    std::tie(tape_, shot_, noted_until_, next_slot_) = std::move(before);
+  return [this,
+          before = std::tuple(tape_.trimmed(), shot_, noted_until_, appended_until_, next_slot_)]() mutable {
+    std::tie(tape_, shot_, noted_until_, appended_until_, next_slot_) = std::move(before);
   };
 }
 

@@ -57,7 +57,6 @@ class ProgramConverter final : public Converter {
   const DeadChecks& dead_checks(const NewNoise* noise) const {
     return noise != nullptr ? noise->dead_checks : own_dead_checks_;
   }
-  void set_noted_until(BlockId block, Round round);
   /// Gives the next round the readings of the blocks that start by then, or of `all`.
   void note_blocks(bool all, Outbox& outbox);
   /// Gives the next round. The path and the `guessed` blocks after it hold its context.
@@ -72,6 +71,8 @@ class ProgramConverter final : public Converter {
   Tape tape_;
   Shot shot_;
   std::vector<Round> noted_until_;
+  /// By observable: where the latest block that includes it ended, even if that was dropped since.
+  std::vector<DevicePosition> appended_until_;
   std::optional<uint32_t> next_slot_;  ///< The one that needs no reading.
   StepRunner runner_;
   std::vector<uint32_t> items_;

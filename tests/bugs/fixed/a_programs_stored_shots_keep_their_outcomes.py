@@ -12,7 +12,7 @@ if not nodes.serve([0], seconds=600):
     raise RuntimeError("the node didn't start")
 KIND = "surface_code:rotated_memory_z" if os.environ.get("CONTROL") == "1" else "color_code:memory_xyz"
 START = f"""
-import numpy as np, seamgrid, stim
+import sys, numpy as np, seamgrid, stim
 c = stim.Circuit.generated({KIND!r}, distance=3, rounds=39, after_clifford_depolarization=0.001,
     before_measure_flip_probability=0.001, after_reset_flip_probability=0.001, before_round_data_depolarization=0.001)
 at = max((i for i, step in enumerate(c) if step.name == "REPEAT"), key=lambda i: c[i].repeat_count)
@@ -20,7 +20,8 @@ body, passes = c[at].body_copy(), c[at].repeat_count
 blocks = dict(start=c[:at] + body * (passes % 3), idle=body * 3, end=c[at + 1 :])
 order = ["start", *["idle"] * (passes // 3), "end"]
 program = seamgrid.Program(blocks, after=dict(start=["idle"], idle=["idle", "end"]))
-run = seamgrid.Cluster({str(nodes.file)!r}).open_program("own", program)
+word = dict(is_same_program=True) if sys.executable == {sys.executable!r} else dict()
+run = seamgrid.Cluster({str(nodes.file)!r}).open_program("own", program, **word)
 """
 WRITE = """
 stored, run = run, program.open()

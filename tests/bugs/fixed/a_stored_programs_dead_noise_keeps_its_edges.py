@@ -18,7 +18,8 @@ CLIENT = """
     file, name, until, chance = sys.argv[1], sys.argv[2], int(sys.argv[3]), float(sys.argv[4])
     order, dead = ["start", *["idle"] * 100, "end"], blocks_of(chance)
     program = seamgrid.Program(blocks_of(0.001), after={"start": ["idle"], "idle": ["idle", "end"]}, core=50, buffer=200)
-    run = seamgrid.Cluster(file).open_program(name, program.with_noise(dead))
+    word = {"is_same_program": True} if (name, until) == ("resumed", 200) else {}
+    run = seamgrid.Cluster(file).open_program(name, program.with_noise(dead), **word)
     bits = sum((dead[each] for each in order), stim.Circuit()).compile_sampler(seed=1).sample(200)
     cuts = np.cumsum([dead[each].num_measurements for each in order])[:-1]
     for shot in bits[run.position.shot : until]:

@@ -12,10 +12,11 @@ circuit = stim.Circuit.generated("repetition_code:memory", distance=5, rounds=30
 readout = "X_ERROR(0.005) 1 3 5 7\\n" + ("X_ERROR(0.001) 1 3 5 7\\n" if other == "two" else "")
 circuit = stim.Circuit(str(circuit).replace("MR 1 3 5 7", readout + "MR 1 3 5 7"))
 shots = circuit.compile_sampler(seed=1).sample(40)
-device = seamgrid.Cluster(file).open_device(name, circuit, soft_readout=True)
+drain = {"drain": True} if (name, until, other) == ("resumed", "40", "two") else {}
+device = seamgrid.Cluster(file).open_device(name, circuit, soft_readout=True, **drain)
 results, refusal = shots[device.position[0] : int(until)].ravel(), ""
 try:
-    device.append_measurements(results, flip_probabilities=np.full(len(results), 0.005, np.float32))
+    device.append_measurements(results, flip_probabilities=np.where(np.arange(len(results)) % 125 < 120, 0.005, 0))
     device.flush()
 except seamgrid.Error as error:
     refusal = str(error)

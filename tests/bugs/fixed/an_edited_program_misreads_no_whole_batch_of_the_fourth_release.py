@@ -33,10 +33,11 @@ else:
     if not nodes.serve([0], seconds=600):
         raise RuntimeError("the node didn't start")
     subprocess.run([f"{os.environ['FOURTH_RELEASE']}/.venv/bin/python", __file__, nodes.file], check=True)
+    is_same = os.environ.get("CONTROL") == "1"
     try:
-        run = nodes.client().open_program("run", program(0 if os.environ.get("CONTROL") == "1" else 2))
+        run = nodes.client().open_program("run", program(0 if is_same else 2), is_same_program=is_same)
     except seamgrid.Error as error:
-        sys.exit(0 if "other blocks" in str(error) else str(error))
+        sys.exit(0 if "other blocks" in str(error) and not is_same else str(error))
     run.close()
     values = [bool(update.observables[0]) for update in run if update.completes_shot]
     assert values == [False], f"one readout error at distance 3 gave the observable {values}"

@@ -19,7 +19,7 @@ cluster = seamgrid.Cluster(lab.file)
 options = {"dem": error_model(own), "soft_readout": True}
 bits = own.compile_sampler(seed=1).sample(4).ravel()
 give = lambda to, piece: (
-    to.append_measurements(piece, flip_probabilities=np.full(len(piece), 0.01, np.float32)),
+    to.append_measurements(piece, flip_probabilities=np.where(np.arange(len(piece)) % 17 < 12, 0.01, 0)),
     to.flush(),
 )
 half = len(bits) // 2
