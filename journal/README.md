@@ -57,6 +57,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Compiling models](decisions/models.md)
 - [Host names, and links that heal](decisions/names-and-redials.md)
 - [The node's loop, and the night as a whole](decisions/node-loop.md)
+- [A device checks and reserves first, and fences last](decisions/opening.md)
 - [Checking Stim's decomposed model against the circuit](decisions/own-errors.md)
 - [Placing a job's streams by their work](decisions/placement-by-work.md)
 - [The process model](decisions/process-model.md)
@@ -271,7 +272,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [New noise for a colour code was refused as "other edges"](bugs/devices/bug-a_colour_code_takes_any_drift.md)
 - [A program with a dead check took the rule `ensemble` in process](bugs/devices/bug-a_dead_checks_program_has_no_rule_ensemble.md)
 - [A device couldn't seal the shot that its error told it to](bugs/devices/bug-a_device_can_seal_a_shot_that_has_no_room.md)
-- [Two devices that open one stream at once can both stop](bugs/devices/bug-a_device_paused_while_opening_stops_no_successor.md)
+- [Two devices that open one stream at once could both stop](bugs/devices/bug-a_device_paused_while_opening_stops_no_successor.md)
 - [A device that was given a `Model` joined two shots](bugs/devices/bug-a_device_with_a_model_counts_its_circuits_rounds.md)
 - [A device's `close` dropped another thread's rounds, and polling it never ended](bugs/devices/bug-a_devices_close_keeps_what_another_thread_appended.md)
 - [A device's call that got no room was taken anyway](bugs/devices/bug-a_devices_huge_call_can_be_repeated.md)
@@ -291,14 +292,14 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Setting a program's noise needed another cell](bugs/devices/bug-a_program_resumes_with_only_its_own_replicas.md)
 - [A program was refused if each detector followed its own measurement](bugs/devices/bug-a_program_takes_a_detector_after_each_measurement.md)
 - [A program refused an error that Stim splits with a remainder](bugs/devices/bug-a_program_takes_the_circuit_that_a_device_takes.md)
-- [A run whose new noise finds no room has replaced the open one](bugs/devices/bug-a_program_whose_noise_finds_no_room_replaces_no_run.md)
+- [A run whose new noise found no room had replaced the open one](bugs/devices/bug-a_program_whose_noise_finds_no_room_replaces_no_run.md)
 - [A program with a dead check was refused despite its windows](bugs/devices/bug-a_program_with_a_dead_check_takes_given_windows.md)
 - [A dead check multiplied a program's errors](bugs/devices/bug-a_programs_dead_check_costs_no_distance.md)
 - [A program's edge took the observables of one error](bugs/devices/bug-a_programs_edge_takes_its_likelier_observables.md)
 - [A refused soft circuit replaced a running device](bugs/devices/bug-a_refused_circuit_with_the_same_gates_replaces_no_device.md)
-- [A device stays closed after a polled `close` fails](bugs/devices/bug-a_refused_devices_polled_close_leaves_it_open.md)
-- [A program's seal that drops rounds can drop the end of an acknowledged block](bugs/devices/bug-a_refused_programs_seal_keeps_its_acknowledged_blocks.md)
-- [A refused soft circuit of a few rounds still replaces a running device](bugs/devices/bug-a_refused_short_circuit_replaces_no_device.md)
+- [A device stayed closed after a polled `close` fails](bugs/devices/bug-a_refused_devices_polled_close_leaves_it_open.md)
+- [A program's seal that drops rounds dropped the end of an acknowledged block](bugs/devices/bug-a_refused_programs_seal_keeps_its_acknowledged_blocks.md)
+- [A refused soft circuit of a few rounds still replaced a running device](bugs/devices/bug-a_refused_short_circuit_replaces_no_device.md)
 - [A replaced device gave wrong observables](bugs/devices/bug-a_replaced_device_gives_no_wrong_observable.md)
 - [A program couldn't be resumed after eight noises](bugs/devices/bug-a_run_with_eight_noises_resumes.md)
 - [After a seal, the next shot's corrections waited](bugs/devices/bug-a_seal_delays_no_later_outcome.md)
@@ -912,7 +913,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 
 - [A shot under new noise still went wrong across an upgrade](bugs/upgrades/bug-a_calibrated_programs_shot_outlasts_an_upgrade.md)
 - [A backup of an earlier release passed for the original](bugs/upgrades/bug-a_copy_from_before_the_upgrade_loses_no_round.md)
-- [Python misreads a cursor that a C++ consumer of 0.2.0 left in mid-shot: not fixed](bugs/upgrades/bug-a_cpp_cursor_of_the_second_release_misleads_no_python_consumer.md)
+- [Python misread a cursor that a C++ consumer of 0.2.0 left in mid-shot](bugs/upgrades/bug-a_cpp_cursor_of_the_second_release_misleads_no_python_consumer.md)
 - [`analyze` joined two releases' rows for a dead check](bugs/upgrades/bug-a_curve_joins_no_two_releases_dead_checks.md)
 - [In mid-upgrade, a move whose newcomer died stopped its stream](bugs/upgrades/bug-a_drain_in_an_upgrade_stops_no_stream.md)
 - [A start that was cut short in an upgrade set the journal aside](bugs/upgrades/bug-a_failed_start_in_an_upgrade_keeps_the_journal.md)
@@ -953,7 +954,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A snapshot that was put back in place passed for the original](bugs/upgrades/bug-an_earlier_releases_snapshot_loses_no_last_burst.md)
 - [An edited program misread the shots that 0.3.0 stored](bugs/upgrades/bug-an_edited_program_misreads_no_shot_of_the_fourth_release.md)
 - [An edited program misread stored shots](bugs/upgrades/bug-an_edited_program_misreads_no_stored_shot.md)
-- [An edited program misreads 0.3.0's batches of whole shots: not fixed](bugs/upgrades/bug-an_edited_program_misreads_no_whole_batch_of_the_fourth_release.md)
+- [An edited program misread 0.3.0's batches of whole shots](bugs/upgrades/bug-an_edited_program_misreads_no_whole_batch_of_the_fourth_release.md)
 - [An interrupted removal of an older node couldn't be run again](bugs/upgrades/bug-an_interrupted_remove_of_an_older_node_carries_on.md)
 - [An old client could bring a deleted stream back: no released one can](bugs/upgrades/bug-an_old_client_brings_no_stream_back.md)
 - [A cluster that shrank under 0.2.0 turned away its old file](bugs/upgrades/bug-an_old_file_works_on_a_cluster_that_shrank_before_the_upgrade.md)

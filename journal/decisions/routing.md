@@ -75,33 +75,4 @@ Suspicion is still too quick for these machines, and moving only after it has la
 
 ## The client's rules in full
 
-The client's core (`client/core`) is a set of state machines on a `Loop`, with callbacks. The calls above reach it through a lock-free
-queue, and read its answers from a triple buffer, so its thread never waits for one of yours. Each loop has one connection to each node,
-or with `replicas` set to those of two [cells](../../docs/internals/catalog.md#placement) and of its streams.
-`ClientOptions::loops` spreads the streams over several.
-
-A quiet loop answers at once. A busy one turns on a clock, of up to 2 ms: it reads everything, and writes once to each connection. With many streams, small messages
-also wait for the link's round trip, of up to 2 ms, to share a packet. Rounds wait
-in the client until a connection is nearly ready for them, and commit points, cursors and subscriptions pass them there.
-
-A node that lags loses its streams even if it wins the race, and gets some back a second after it has caught up. So a
-client avoids a minority of nodes that are much further away than the rest.
-
-If a stream has no majority without the node that lags, as when two of five are down, the producer sends that node's
-appends through another, once a trial has shown that way to be much quicker. It doesn't while most links are slow.
-
-A hedge costs a window or two, so the client makes few when they can't help. It waits out silences as long as a node's recent
-delays, up to 30 ms, and suspects a node quickly at most twice a second. All hedges but those from a node that has fallen silent come from a budget, and cost more
-the longer that node's corrections queue on their way, since those would be sent twice. Those of late windows never go to a node that reports
-a long queue, unless the stream's own node lacks the rounds or nothing has come for 2 s.
-
-While opening or deleting, the client asks another node too if one doesn't answer, and takes the first answer. Each wait is as long
-as the call has taken so far: 0.2 to 2 s for an answer, and 0.5 to 3 s of silence in a model's transfer. A transfer that
-keeps moving may take any time, which the call's timeout doesn't count. If etcd's leader was lost,
-the call also waits for an election, of 0.5 to 1.5 s. A node that was passed over may still carry out an opening, but
-that [can't undo a deletion](../../docs/internals/protocol.md#messages).
-
-Each answer to a ping carries the node's load: how busy its units are, how much waits for them, and how much work it delivers, which gives its speed.
-Two to ten times a second, each stream compares its node with one other replica, and may move between two windows. It does so by chance, in proportion
-to the gap, so any number of clients together even the loads out within seconds. That refills a node that returns, and gives a slower machine less.
-A stream stays if the move would only turn the gap round. Background streams keep to the decoder that the catalog prefers.
+They are in [the internals](../../docs/internals/client.md).
