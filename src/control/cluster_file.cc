@@ -98,13 +98,14 @@ uint64_t read_id(const TomlValue& value) {
 TomlTable read_table(const Path& path) {
   return TomlTable::read(
       path, kClusterFileVersion,
-      {"version", "name", "id", "replicas", "credentials", "page_host", "limits", "nodes"});
+      {"version", "name", "id", "replicas", "resume", "credentials", "page_host", "limits", "nodes"});
 }
 
 void write_with_credentials(const Path& path, const ClusterFile& cluster, const std::string& credentials) {
   std::string text = fmt::format("version = {}\nname = {}\n", kClusterFileVersion, toml_quoted(cluster.name));
   if (cluster.id) text += fmt::format("id = {}\n", toml_quoted(id_text(*cluster.id)));
   if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
+  if (cluster.resumes_with_all) text += "resume = \"all\"\n";
   if (!cluster.credentials.empty()) text += fmt::format("credentials = {}\n", toml_quoted(credentials));
   text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
   for (const auto& [key, bytes] : byte_limits(cluster.limits)) {
@@ -164,6 +165,14 @@ ClusterFile read_cluster_file(const Path& path) {
   if (const auto given = table.find("id")) cluster.id = read_id(*given);
   if (const auto given = table.find("credentials")) {
     cluster.credentials = std::filesystem::absolute(path).parent_path() / given->text();
+  }
+  // With "all", no rollback of a minority loses a round, even across a reboot. It is off because a power loss
+  // that leaves one machine dead then needs `seamgrid recover`. Set it where machines have snapshots. See
+  // journal/decisions/suspect-disks.md.
+  if (const auto given = table.find("resume")) {
+    cluster.resumes_with_all = given->text() == "all";
+    if (!cluster.resumes_with_all && given->text() != "majority")
+      given->fail(R"(must be "majority" or "all")");
   }
   if (const auto given = table.find("page_host")) cluster.page_host = given->text();
   if (const auto given = table.find("limits")) cluster.limits = read_limits(*given);

@@ -31,6 +31,7 @@ TEST_F(ClusterFiles, ReadWhatWasWritten) {
                       .nodes = {member_at(1, {"::1", 7400}), member_at(2, {"b.example", 7400}),
                                 member_at(7, {"192.0.2.1", 7400})},
                       .replicas = 3,
+                      .resumes_with_all = true,
                       .credentials = directory_.path() / "keys"};
   cluster.nodes[1].page_port = 80;
   cluster.nodes[1].rack = "r3";
@@ -47,6 +48,12 @@ TEST_F(ClusterFiles, KeepTheWayToTheCredentialsWhenTheNodesChange) {
     EXPECT_EQ(read_cluster_file(path_), cluster);
     EXPECT_THAT(std::string(text_of(read_file(path_))), testing::HasSubstr('"' + way + '"'));
   }
+}
+
+TEST_F(ClusterFiles, NameWhomARestartAwaitsOnlyIfThatIsAll) {
+  write_cluster_file(path_, read(head_ + "resume = 'majority'\n" + node_));
+  EXPECT_THAT(std::string(text_of(read_file(path_))), testing::Not(testing::HasSubstr("resume")));
+  expect_error(head_ + "resume = 'most'\n" + node_, "3");
 }
 
 TEST_F(ClusterFiles, AreChangedThroughALink) {

@@ -205,6 +205,7 @@ class ControlPlane::State {
         .survey = std::bind_front(&State::survey, this),
         .disk_age = [this] { return disk_.get(); },
         .on_disk_current = [this] { on_loop(handlers_.on_disk_current); },
+        .on_disk_confirmed = [this] { on_loop(handlers_.on_disk_confirmed); },
         .adopt = std::bind_front(&State::adopt, this),
         .on_foreign =
             [this] {

@@ -28,6 +28,8 @@ class ControlPlane {
     std::function<void(std::function<void(NodeReport)>)> report;
     /// The control plane no longer needs to be told that the disk is `known_old`.
     std::function<void()> on_disk_current;
+    /// Nor that it `is_suspect`.
+    std::function<void()> on_disk_confirmed;
     /// An operator has accepted the loss of what the streams in doubt are waiting for.
     std::function<void(const AcceptLosses&)> on_losses_accepted;
     /// The node's state can't follow the cluster's catalog, as when its directory is another cluster's.

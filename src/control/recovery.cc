@@ -66,8 +66,10 @@ bool catalog_is_sound(const ClusterStatus& status) {
 }
 
 bool may_resume_by_itself(const ClusterStatus& status) {
-  const auto can_vote = [](const NodeStatus& node) {
-    return node.etcd.has_data && !node.etcd.data_unusable && !node.etcd.failing;
+  const bool has_lost_a_disk = count_nodes(status, std::not_fn(has_intact_disk)) != 0;
+  const auto can_vote = [&](const NodeStatus& node) {
+    return node.etcd.has_data && !node.etcd.data_unusable && !node.etcd.failing &&
+           (node.etcd.running || node.etcd.resumes_with != ResumesWith::kAllIntact || !has_lost_a_disk);
   };
   return count_nodes(status, can_vote) >= majority_of(status.catalog.voters_among(status.nodes.size()));
 }

@@ -25,7 +25,14 @@ struct Location {
 /// Puts all of a write's bytes in the disk's own buffer. It may run on any thread.
 using Fill = std::function<void(std::span<uint8_t>)>;
 
-/// What the files show of where they come from. A snapshot of a whole disk shows nothing.
+/// A frame that a journal has synced. Each run starts a segment with a random number, so a journal that lacks
+/// the segment or ends before the frame has gone back.
+struct Milestone {
+  uint64_t segment = 0;
+  uint64_t frame = 0;
+};
+
+/// What the files show of where they come from. A snapshot of a whole disk shows nothing in them.
 struct Provenance {
   uint64_t mark = 0;                      ///< From `Disk::mark_as_original`, or 0 if they have none.
   bool copied = false;                    ///< Something else has changed them, if only their modes or times.
@@ -54,12 +61,16 @@ class Disk {
   virtual std::vector<Location> bad_blocks() const { return {}; }
   /// `last_segment` has the journal's last frame.
   virtual Provenance provenance(uint64_t /*last_segment*/) const { return {}; }
+  /// What an earlier run gave to `witness`, unless the machine has rebooted since.
+  virtual std::optional<Milestone> witnessed() const { return std::nullopt; }
   /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
   virtual void set_aside() = 0;
 
   /// Writes and syncs, one write at a time; offset 0 creates the segment, which may hold a removed
   /// segment's bytes beyond those written. The error is empty on success.
   virtual void write(const Location& location, Fill fill, std::function<void(std::string error)> done) = 0;
+  /// Has the machine remember it outside the disk, before this returns.
+  virtual void witness(const Milestone& /*reached*/) {}
   /// A location that can't be read comes back short.
   virtual void read(std::vector<Location> locations, ReadFrom source,
                     std::function<void(std::vector<Blob>)> done) = 0;

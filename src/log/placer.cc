@@ -61,7 +61,7 @@ void Placer::catalog_is_current(uint64_t revision) {
   for (const auto& [stream, placement] : std::exchange(unplaced_, {}))
     adopt(stream, placement, placement.version > revision ? Standing::kVoter : standing);
   note_all_streams_known();
-  if (std::exchange(store_.node().copied, false)) store_.save_node();
+  store_.note_all_placed();
 }
 
 void Placer::take_up(Replica& replica) {

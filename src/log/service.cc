@@ -536,6 +536,12 @@ void Service::forget_old_disk() {
   state_->end_turn();
 }
 
+void Service::confirm_disk() {
+  if (!state_->is_at_home() || !std::exchange(state_->store.node().is_suspect, false)) return;
+  state_->store.save_node();
+  state_->end_turn();
+}
+
 void Service::note_saved_catalog(uint64_t revision) {
   if (!state_->is_at_home() || revision == 0) return;
   NodeRecord& node = state_->store.node();  // The next stamp saves it.

@@ -79,6 +79,7 @@ struct ServiceOptions {
   std::chrono::system_clock::time_point started_at;
   /// The last `Service::stamp_to_note` that an earlier run saved outside the journal, or 0.
   uint64_t noted_stamp = 0;
+  bool resumes_with_all = false;  ///< See `ClusterFile`.
   // Stored entries are read back at this rate, with this rest after each pass.
   size_t scrub_bytes_per_s = size_t{2} << 20;
   Duration scrub_rest = std::chrono::seconds(30);
@@ -97,12 +98,15 @@ struct ClusterInfo {
   bool operator==(const ClusterInfo&) const = default;
 };
 
-/// What a node's peers have told it of its data directory.
+/// What a node knows of its data directory's age.
 struct DiskAge {
   /// A peer saw it write more than it holds. This lasts, through restarts, until `forget_old_disk`.
   bool known_old = false;
   /// The peers that have told this run what they remember. One that doesn't know its cluster never does.
   std::vector<NodeId> compared_with;
+  /// Its files are copies, or its machine saw it get further. This lasts, through restarts, until
+  /// `confirm_disk`.
+  bool is_suspect = false;
 };
 
 /// Whether the stream is moving to that node, and wasn't on it before.
@@ -260,6 +264,7 @@ class Service {
 
   DiskAge disk_age() const;
   void forget_old_disk();
+  void confirm_disk();
   /// The catalog's copy beside the journal is saved up to this revision. One that goes back is an old disk's.
   void note_saved_catalog(uint64_t revision);
   /// Save it outside the journal whenever it changes, so that a journal that goes back alone is noticed even

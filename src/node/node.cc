@@ -37,6 +37,7 @@ class Node::State final : roundlog::Host {
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
                   .report = std::bind_front(&State::report, this),
                   .on_disk_current = [this] { log_.forget_old_disk(); },
+                  .on_disk_confirmed = [this] { log_.confirm_disk(); },
                   .on_losses_accepted =
                       [this](const AcceptLosses& order) {
                         log_.forget_given_up({order.named.begin(), order.named.end()});
@@ -100,6 +101,7 @@ class Node::State final : roundlog::Host {
     log.run = loop_.random();
     log.noted_stamp = machine_.control().directory().load_journal_stamp();
     log.seal_after = from_seconds(options_.cluster.limits.seal_after_s);
+    log.resumes_with_all = options_.cluster.resumes_with_all;
     return log;
   }
 
@@ -438,7 +440,7 @@ class Node::State final : roundlog::Host {
     stamp_note_.set(log_.stamp_to_note());
     const roundlog::DiskAge disk = log_.disk_age();
     const bool is_full = is_at_reserve_ || streams_.fill_the_disk() || gauge_.is_disk_stuck();
-    control_.observe({disk.known_old, disk.compared_with}, peers_.down(), is_full);
+    control_.observe({disk.known_old, disk.compared_with, disk.is_suspect}, peers_.down(), is_full);
     gauge_.set_unfit(is_full || control_.has_lost_quorum());
   }
 

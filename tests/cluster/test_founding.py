@@ -14,6 +14,7 @@ import seamgrid as sg
 from disks.test_catalog_disks import CIRCUIT, MakeCluster, all_serve, check, disk, put_back, write
 from disks.test_forks import run_node
 from harness import PROGRAM, Cluster, free_address, release, wait_until
+from reboots import reboot
 
 
 def written_by_hand(directory: Path, nodes: int, settings: str = "") -> Cluster:
@@ -113,6 +114,7 @@ def test_a_file_with_an_id_works_with_no_other_cluster_of_its_name(cluster: Clus
 
     for node in (0, 1):
         put_back(cluster, node, original[node])
+        reboot(disk(cluster, node))  # Or the machine would remember another journal there.
     cluster.up()
     check(cluster, "stream", 1)
     assert "this directory is of the cluster with id" in (cluster.directory / "node2.log").read_text()

@@ -20,6 +20,7 @@ from disks.test_catalog_disks import (
     disk,
     keep_copy,
     put_back,
+    roll_back,
     saved_catalog_names,
     start,
     write,
@@ -291,7 +292,7 @@ def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(
         cluster.up()
     cluster.down()
     for node, copy in enumerate(copies):
-        put_back(cluster, node, copy)
+        roll_back(cluster, node, copy)
     start(cluster, 0, 1)  # Nobody knows that these are old.
     wait_until(lambda: cluster.node(0)["state"] == cluster.node(1)["state"] == "serving")
     for limit in range(12):  # The fork's revisions pass the stream's id.

@@ -16,6 +16,7 @@ import stim
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, bring_in, children, kill, paused, seamgrid, wait_until
+from reboots import reboot
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
@@ -56,10 +57,11 @@ def put_back(cluster: Cluster, node: int, copy: Path | None) -> None:
 
 
 def roll_back(cluster: Cluster, node: int, copy: Path | None) -> None:
-    """As a whole disk goes back: nothing shows that the files are copies."""
+    """As a whole disk goes back across a reboot: nothing shows that the files are copies."""
     put_back(cluster, node, copy)
     for segment in disk(cluster, node).glob("journal/*.segment"):
         segment.touch()
+    reboot(disk(cluster, node))
 
 
 def start(cluster: Cluster, *nodes: int) -> None:

@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from disks.test_catalog_disks import MakeCluster, disk, put_back, saved_catalog_names, start
+from disks.test_catalog_disks import MakeCluster, all_serve, disk, put_back, saved_catalog_names, start
 from disks.test_restored_streams import append
 from harness import PROGRAM, Cluster, wait_until
 
@@ -19,10 +19,10 @@ def test_a_copy_waits_for_the_only_node_that_knows_it_is_old(cluster: Cluster) -
     cluster.down()
     put_back(cluster, 0, copy)
     start(cluster, 0, 2)
-    wait_until(lambda: cluster.node(0)["state"] == "serving" or "whole copies" in cluster.node(0)["problem"])
+    wait_until(lambda: cluster.node(0)["state"] == "serving" or "confirm" in cluster.node(0)["problem"])
     assert "first start node 1" in cluster.node(0)["problem"]
     start(cluster, 1)
-    cluster.run("recover", "--yes")  # The catalog did resume from the copy.
+    wait_until(lambda: all_serve(cluster))
     assert append(cluster, "run", 1) == 20
 
 

@@ -181,6 +181,6 @@ def test_recover_succeeds_once_it_has_freed_a_moved_directorys_stream(cluster: C
     cluster.kill(0)
     put_back(cluster, 0, shutil.copytree(disk(cluster, 0), cluster.directory / "moved"))
     start(cluster, 0)
-    wait_until(lambda: "too few whole copies" in cluster.node(0)["problem"])
+    wait_until(lambda: "first start node 2" in cluster.node(0)["problem"])
     assert "The cluster serves" in cluster.run("recover", "--yes").stdout
     check(cluster, "stream", 1)

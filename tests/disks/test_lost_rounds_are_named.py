@@ -12,6 +12,7 @@ from disks.test_catalog_disks import (
     check,
     disk,
     put_back,
+    roll_back,
     saved_catalog_names,
     start,
     write,
@@ -47,7 +48,7 @@ def test_a_stream_whose_id_another_history_gave_out_is_kept(cluster: Cluster) ->
     write(cluster, "precious", 1)
     cluster.down()
     for node, copy in enumerate(copies):
-        put_back(cluster, node, copy)
+        roll_back(cluster, node, copy)
     start(cluster, 0, 1)  # Nobody knows that these are old.
     wait_until(lambda: cluster.node(0)["state"] == cluster.node(1)["state"] == "serving")
     write(cluster, "other", 2)

@@ -313,7 +313,7 @@ def test_gone_gives_the_place_to_the_new_machine_whether_or_not_the_old_disks_re
     if resume:
         wait_until(lambda: all(cluster.node(node)["state"] == "serving" for node in copies))
     else:
-        wait_until(lambda: all("whole copies" in cluster.node(node)["problem"] for node in copies))
+        wait_until(lambda: all("first start node 0" in cluster.node(node)["problem"] for node in copies))
     cluster.run("recover", "--yes", "--gone", 0)
     assert [node["id"] for node in cluster.status()["nodes"]] == [1, 2, 3, 4, 5]
     check(cluster, "stream", 1)

@@ -137,6 +137,8 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     stopped_cluster: Cluster, stored: Stored
 ) -> None:
     cluster = stopped_cluster
+    for segment in cluster.directory.glob("node[01]/journal/*.segment"):
+        segment.touch()  # As in an upgrade in place. Copies would wait for node 2 to confirm them.
     start(cluster, 0, 1)
     data = cluster.directory / "node2"
     source = TESTS / "unreadable_disk.c"

@@ -116,6 +116,34 @@ bool has_compared(const Observation& seen, NodeId node, NodeId peer) {
          std::ranges::count(seen.answers.at(node).compared_with, peer) != 0;
 }
 
+/// The nodes that have yet to confirm `self`'s disk. One that this disk never knew may have the newest data,
+/// but its being empty shows no loss.
+std::vector<NodeId> yet_to_confirm(const Observation& seen, NodeId self) {
+  const ResumesWith needs = seen.answers.at(self).resumes_with;
+  std::vector<NodeId> nodes;
+  if (needs == ResumesWith::kMajority) return nodes;
+  std::ranges::copy_if(seen.nodes, std::back_inserter(nodes), [&](NodeId id) {
+    if (!seen.answers.contains(id) || !has_compared(seen, self, id)) return true;
+    const EtcdReport& peer = seen.answers.at(id);
+    return needs == ResumesWith::kAllIntact && !seen.strangers.contains(id) &&
+           (peer.is_blank() || peer.data_unusable);
+  });
+  if (seen.nodes.size() - nodes.size() >= counted_nodes(seen)) nodes.clear();
+  return nodes;
+}
+
+MembershipAction wait_for_confirmation(const Observation& seen, const std::vector<NodeId>& awaited) {
+  std::vector<NodeId> silent = awaited;
+  std::erase_if(silent, [&](NodeId id) { return seen.answers.contains(id); });
+  return {.kind = Kind::kWait,
+          .reason = fmt::format(
+              "its disk may have gone back, and is yet to be confirmed by node {}; {} run `seamgrid recover`",
+              fmt::join(awaited, " and "),
+              silent.empty()
+                  ? "if that lasts,"
+                  : fmt::format("first start node {} if you can, or else", fmt::join(silent, " and ")))};
+}
+
 /// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
 /// data. The oldest etcd founds, since it couldn't join a newer one. Only a node's own failures end its turn,
 /// so two never have one at once.
@@ -257,6 +285,8 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   if (own.running || !can_vote(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
     return wait_for_quorum(seen);
   }
+  if (const std::vector<NodeId> awaited = yet_to_confirm(seen, self_); !awaited.empty())
+    return wait_for_confirmation(seen, awaited);
   // A voter that has heard too few of its own neighbours stays stopped, and so counts as a spare would.
   const size_t compared = std::ranges::count_if(seen.answers, [&](const auto& answer) {
     const auto& [peer, report] = answer;
@@ -287,11 +317,15 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
 // one.
 bool MembershipRules::among_freshest(const Observation& seen) const {
   const size_t quorum = majority_of(std::min(counted_nodes(seen), seen.most_voters));
-  if (count_answers(seen, can_vote) < quorum) return false;
+  const bool all_answer = seen.answers.size() >= counted_nodes(seen);
+  const auto may_resume = [&](const EtcdReport& node) {
+    return can_vote(node) && (node.running || all_answer || node.resumes_with == ResumesWith::kMajority);
+  };
+  if (count_answers(seen, may_resume) < quorum) return false;
   const uint64_t revision = seen.answers.at(self_).revision;
   const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
     const auto& [id, other] = answer;
-    return can_vote(other) &&
+    return may_resume(other) &&
            (other.running || other.revision > revision || (other.revision == revision && id < self_));
   });
   return ahead < quorum;

@@ -76,6 +76,7 @@ struct MembershipAction {
 ///
 /// Raft assumes that a member's disk never goes back, and a node can't tell that its own has. So etcd starts
 /// from its data only after a majority of the nodes have compared the disk with what they remember of it.
+/// A disk that is suspect needs a quorum of the others, or else all nodes: see `ResumesWith`.
 /// Data that is old or damaged is replaced: the node removes its member, and joins as a learner. That needs a
 /// quorum of the others, and without one the node waits, with its data untouched.
 class MembershipRules : public MembershipPolicy {

@@ -104,6 +104,28 @@ TEST(MembershipRules, AnIntactMemberRestartsOnceAMajorityHasComparedItsDisk) {
   EXPECT_EQ(after(0s, 2, seen).kind, Kind::kRestart);
 }
 
+TEST(MembershipRules, ADiskInDoubtResumesOnlyWithAll) {
+  for (const ResumesWith needs : {ResumesWith::kAll, ResumesWith::kAllIntact}) {
+    Observation seen = cluster_of(3, {{0, restarted()}, {2, restarted()}});
+    seen.answers[0].resumes_with = needs;
+    EXPECT_THAT(after(1h, 0, seen).reason, HasSubstr("first start node 1"));
+    seen.answers[1] = restarted();
+    EXPECT_EQ(after(0s, 0, seen).kind, Kind::kResume);
+    seen.answers[1] = kBlank;
+    EXPECT_EQ(after(1h, 0, seen).kind == Kind::kResume, needs == ResumesWith::kAll);
+    seen.answers[1] = restarted();
+    seen.answers[1].data_unusable = true;
+    EXPECT_EQ(after(1h, 0, seen).kind == Kind::kResume, needs == ResumesWith::kAll);
+  }
+}
+
+TEST(MembershipRules, ASuspectDiskHoldsUpNoIntactMajority) {
+  Observation seen = cluster_of(5, {{0, restarted()}, {1, restarted()}, {2, restarted()}, {3, restarted()}});
+  seen.answers[0].resumes_with = ResumesWith::kAllIntact;
+  for (const NodeId id : {0, 1, 2, 3})
+    EXPECT_EQ(after(MembershipRules::kArrivalGrace, id, seen).kind == Kind::kResume, id != 0);
+}
+
 TEST(MembershipRules, AVoterThatLacksItsCellKeepsNoOtherCellFromResuming) {
   Observation seen = cluster_of(7, {{0, restarted()}, {1, restarted()}, {2, restarted()}, {6, restarted()}});
   for (auto& [id, node] : seen.answers) {

@@ -19,11 +19,19 @@ constexpr bool can_restart_a_voter(size_t serving, size_t voters) {
 /// Major and minor: 305 is 3.5. 0 is unknown.
 using EtcdVersion = uint32_t;
 
-/// What peers have told a node of its own disk. See "Restarts" in docs/internals/log.md.
+/// What a node knows of its own disk's age. See "Restarts" in docs/internals/log.md.
 struct DiskAge {
   bool known_old = false;
   std::vector<NodeId> compared_with;
+  bool is_suspect = false;
   bool operator==(const DiskAge&) const = default;
+};
+
+/// Whom a node must hear before it starts etcd from its data, while there is no quorum to catch it up.
+enum class ResumesWith : uint8_t {
+  kMajority,
+  kAll,        ///< The cluster file says so, and the node has yet to rejoin since it started.
+  kAllIntact,  ///< Its disk is suspect. A peer that has lost its own data can't confirm it.
 };
 
 /// What a node says of its own etcd when it is asked. Version 1 of the program ends at `revision`.
@@ -77,10 +85,11 @@ struct EtcdReport {
   bool copies_to_all = false;
   /// No cluster may be founded with it, until it gets a `FoundCluster`.
   bool awaits_order = false;
+  ResumesWith resumes_with = ResumesWith::kMajority;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
             is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart,
-            most_voters, copies_to_all, awaits_order)
+            most_voters, copies_to_all, awaits_order, resumes_with)
 
   bool is_blank() const { return !running && !has_data && revision == 0; }
 };

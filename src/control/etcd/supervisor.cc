@@ -145,6 +145,12 @@ bool EtcdSupervisor::data_is_old() const {
          (((disk_.known_old || server_.data_is_behind()) && !data_is_new_) || data_base_ < newest_base_);
 }
 
+ResumesWith EtcdSupervisor::resumes_with() const {
+  if (data_is_new_) return ResumesWith::kMajority;
+  if (disk_.is_suspect) return ResumesWith::kAllIntact;
+  return cluster_.resumes_with_all && !has_settled_ ? ResumesWith::kAll : ResumesWith::kMajority;
+}
+
 bool EtcdSupervisor::is_at_rest() {
   if (!quorum_ || quorum_->head.revision == 0 || answers_) return false;
   const std::vector<RaftMember>& membership = quorum_->membership;
@@ -222,7 +228,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .missed_voters = rules_.missed_voters(),
           .most_voters = own.most_voters,
           .copies_to_all = cluster_.replicas == 0,
-          .awaits_order = awaits_order_};
+          .awaits_order = awaits_order_,
+          .resumes_with = resumes_with()};
 }
 
 MembershipAction EtcdSupervisor::decide() {
@@ -285,7 +292,9 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
         action.kind == Kind::kNone && quorum_->head.revision != 0 && (!report.serving || save_membership());
   }
   if (view.settled && disk_.known_old && !data_is_old()) host_.on_disk_current();
-  view.settled &= !disk_.known_old;
+  if (view.settled && disk_.is_suspect) host_.on_disk_confirmed();
+  view.settled &= !disk_.known_old && !disk_.is_suspect;
+  has_settled_ |= view.settled;
   if (view.settled) failed_starts_ = 0;
 
   report.diverged = fault_ == kDiverged;

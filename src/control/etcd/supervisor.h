@@ -20,6 +20,8 @@ class EtcdSupervisor {
     std::function<DiskAge()> disk_age;
     /// Nothing is left of what made the disk `known_old`.
     std::function<void()> on_disk_current;
+    /// A quorum has taken the node back, so its disk is no longer suspect.
+    std::function<void()> on_disk_confirmed = [] {};
     /// Replaces the copy with a catalog that doesn't descend from it. False if the node must now start again.
     std::function<bool(const Catalog&)> adopt;
     /// The node's directory is another cluster's. The node must set it aside, and start again.
@@ -123,6 +125,7 @@ class EtcdSupervisor {
   bool leads_in_vain();
   bool is_at_rest();
   bool data_is_old() const;
+  ResumesWith resumes_with() const;
   std::vector<NodeId> nodes_compared_with(const Catalog& own) const;
   EtcdReport own_report();
   MembershipAction decide();
@@ -180,6 +183,7 @@ class EtcdSupervisor {
   // This node's etcd.
   uint64_t data_base_ = 0;    ///< The `Lineage::base` of the etcd cluster that the data belongs to.
   bool data_is_new_ = false;  ///< It was made since the node started, and so isn't from an old disk.
+  bool has_settled_ = false;  ///< At some time since the node started.
   bool starting_ = false;     ///< It was started, and hasn't served since.
   bool learning_ = false;     ///< It was started as a learner, and hasn't been seen as a voter.
   bool founding_ = false;     ///< It was started as a new cluster's first member, and hasn't served.

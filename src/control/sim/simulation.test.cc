@@ -49,6 +49,24 @@ TEST_F(CatalogSimulation, RecoveryKeepsTheStreamsOfBothHistories) {
   }
 }
 
+class UnseenRollbacks : public CatalogSimulation, public testing::WithParamInterface<Guard> {};
+
+TEST_P(UnseenRollbacks, LoseStreamsOnlyWithoutAGuard) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", 12);
+  if (seeds == 1) spdlog::set_level(spdlog::level::info);
+  std::map<uint64_t, std::string> violations;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    if (const Outcome outcome = simulate_rollbacks(seed, GetParam()); !outcome.violation.empty())
+      violations[seed] = outcome.violation;
+  }
+  fmt::print("{} of {} seeds break a promise\n", violations.size(), seeds);
+  EXPECT_EQ(violations.empty(), GetParam() != Guard::kNone) << testing::PrintToString(violations);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatalogSimulation, UnseenRollbacks,
+                         testing::Values(Guard::kNone, Guard::kSuspicion, Guard::kResumingWithAll));
+
 class PlantedBug : public CatalogSimulation, public testing::WithParamInterface<Bug> {};
 
 TEST_P(PlantedBug, IsFound) {

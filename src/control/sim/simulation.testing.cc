@@ -72,6 +72,8 @@ class Story {
 
   void lose_a_majority();
   void fork_by_a_restore();
+  void roll_back_unseen(Guard guard);
+  void resume_with_all() { world_.file.resumes_with_all = true; }
 
   std::map<std::string, uint64_t> counters() const { return world_.counters; }
 
@@ -452,6 +454,44 @@ void Story::lose_a_majority() {
   if (!wait_until(40s, [&] { return all_healthy(); })) recover();
 }
 
+void Story::roll_back_unseen(Guard guard) {
+  for (size_t left = 3; left != 0; --left) {
+    std::vector<NodeId> rest = nodes();
+    const auto take_some = [&](size_t count) {
+      std::vector<NodeId> taken;
+      while (taken.size() < count) std::erase(rest, taken.emplace_back(dice_.pick(rest)));
+      return taken;
+    };
+    const size_t minority = (nodes().size() - 1) / 2;
+    const std::vector<NodeId> laggards = take_some(minority);
+    std::map<NodeId, Snapshot> snapshots;
+    for (const NodeId id : laggards) etcd(id).side = 1;
+    for (const NodeId id : take_some(1 + dice_.below(minority))) snapshots[id] = snapshot(id);
+    pass(2s + 100ms * dice_.below(100));
+    for (const NodeId id : nodes()) {
+      if (std::ranges::count(laggards, id) == 0 || dice_.percent(50)) world_.crash(id);
+    }
+    heal();
+    for (auto& [id, old] : snapshots) {
+      note("rolled back unseen", id);
+      old.disk.is_suspect = guard == Guard::kSuspicion;
+      put_disk(id, std::move(old));
+      world_.start(id);
+    }
+    for (const NodeId id : laggards) world_.start(id);
+    for (size_t restarts = dice_.below(3); restarts != 0; --restarts) {
+      pass(1s * dice_.below(15));
+      const NodeId id = dice_.pick(snapshots).first;
+      world_.crash(id);
+      world_.start(id);
+    }
+    pass(1s * dice_.below(20));
+    settle();
+    check_all_kept();
+  }
+  if (guard == Guard::kSuspicion) serve_with_a_majority();
+}
+
 // Either history may be short or long, and busy or idle. Whatever was in service in one must be kept or
 // named.
 void Story::fork_by_a_restore() {
@@ -546,6 +586,18 @@ Outcome simulate(uint64_t seed, Bug bug, uint32_t replicas) {
     story.found();
     story.suffer_a_minoritys_faults();
     if (seed % 5 < 2) story.lose_a_majority();
+  } catch (const Violation& violation) {
+    return {violation.what, story.counters()};
+  }
+  return {"", story.counters()};
+}
+
+Outcome simulate_rollbacks(uint64_t seed, Guard guard) {
+  Story story(seed, seed % 3 == 0 ? 5 : 3, Bug::kNone);
+  if (guard == Guard::kResumingWithAll) story.resume_with_all();
+  try {
+    story.found();
+    story.roll_back_unseen(guard);
   } catch (const Violation& violation) {
     return {violation.what, story.counters()};
   }

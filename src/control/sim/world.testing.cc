@@ -80,9 +80,11 @@ EtcdSupervisor::Host Process::supervisors_host() {
           .disk_age =
               [this] {
                 return DiskAge{disk_.known_old && world_.bug != Bug::kResumesFromOldDisks,
-                               {compared_with.begin(), compared_with.end()}};
+                               {compared_with.begin(), compared_with.end()},
+                               disk_.is_suspect};
               },
           .on_disk_current = [this] { disk_.known_old = false; },
+          .on_disk_confirmed = [this] { disk_.is_suspect = false; },
           .adopt = adopt,
           .on_foreign =
               [this] {

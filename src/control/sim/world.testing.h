@@ -34,6 +34,7 @@ struct Disk {
   std::map<NodeId, Time> heard;
   std::vector<std::pair<Time, Time>> lost;
   bool known_old = false;
+  bool is_suspect = false;
 };
 
 class World;

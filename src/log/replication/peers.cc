@@ -249,7 +249,7 @@ Duration Peers::queueing(const Placement& placement) const {
 }
 
 DiskAge Peers::disk_age() const {
-  DiskAge age{store_.node().known_old};
+  DiskAge age{.known_old = store_.node().known_old, .is_suspect = store_.node().is_suspect};
   for (const auto& [node, known] : peers_) {
     if (known.has_checked) age.compared_with.push_back(node);
   }

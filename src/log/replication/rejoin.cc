@@ -250,7 +250,9 @@ bool Rejoin::has_heard_all_it_can(const Replica& replica, const Tally& found) {
 }
 
 bool Rejoin::needs_the_rest(const Replica& replica, const Tally& found) {
-  return replica.votes.copied && found.whole < replica.votes.placement.replicas.size();
+  const size_t replicas = replica.votes.placement.replicas.size();
+  return (replica.votes.copied && found.whole < replicas) ||
+         (replica.awaits_all && found.answered < replicas);
 }
 
 bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
@@ -657,7 +659,7 @@ void Rejoin::advance(Replica& replica) {
   if (!by_voters && !is_settled && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   votes.resumption = resumption_after(replica, attempt);
-  votes.copied = false;
+  votes.copied = replica.awaits_all = false;
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

@@ -115,7 +115,7 @@ class Rejoin {
   bool suffices(const Replica& replica, const Attempt& attempt) const;
   /// Whether no better evidence can be had, as after a power loss everywhere, and a majority says so itself.
   static bool has_heard_all_it_can(const Replica& replica, const Tally& found);
-  /// Whether it is a copy for which only the other replicas, or an operator, can vouch.
+  /// Whether its disk may have gone back, so that only the other replicas, or an operator, can vouch for it.
   static bool needs_the_rest(const Replica& replica, const Tally& found);
   bool has_enough_voters(const Replica& replica, const Attempt& attempt) const;
   /// Whether it is lost, and goes on from what voters say.

@@ -77,6 +77,7 @@ class Node final : public Host {
   bool notes_stamp = false;
   bool hears_resumptions = true;  ///< False as in an earlier release.
   bool disk_is_copy = false;      ///< Set it while the node is down.
+  bool crashes_reboot = true;     ///< Otherwise only the process ends, and the machine keeps its witness.
   bool disk_is_full = false;      ///< From its next start.
 
  private:
@@ -95,6 +96,7 @@ class Node final : public Host {
   const NodeId id_;
   uint64_t run_ = 0;
   uint64_t noted_stamp_ = 0;
+  std::optional<Milestone> witnessed_;
   bool has_catalog_ = false;
   std::optional<uint64_t> first_revision_;  ///< That this run read.
   std::map<StreamId, Reader> readers_;

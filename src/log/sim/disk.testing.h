@@ -26,6 +26,8 @@ class SimulatedDisk final : public Disk {
   void mark_as_original(uint64_t /*after*/, const std::function<void(uint64_t)>& /*on_marked*/) override {
     was_copied = false;
   }
+  std::optional<Milestone> witnessed() const override { return last_witnessed; }
+  void witness(const Milestone& reached) override { last_witnessed = reached; }
   void set_aside() override;
   void keep_copy(std::optional<uint64_t> /*name*/) override { world_.count("journal copied aside"); }
   void drop_copy(uint64_t /*name*/) override { world_.count("copy of journal dropped"); }
@@ -40,6 +42,7 @@ class SimulatedDisk final : public Disk {
   std::optional<Location> bad_spot;  ///< Reads of it fail.
   Duration slowness{};               ///< Added to each write.
   bool was_copied = false;
+  std::optional<Milestone> last_witnessed;
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.
 

@@ -66,6 +66,10 @@ void Faults::set_trap(NodeId first) {
   const size_t count = cluster_.nodes.size();
   const size_t laggards = (count - 1) / 2;
   const Duration lag = world_.between(20ms, 600ms);
+  if (reach_ == Reach::kRollbacks) {
+    const NodeId survivor = (first + laggards) % count;
+    copies_[survivor] = cluster_.nodes[survivor].platter;
+  }
   for (size_t i = 0; i < laggards; ++i) {
     trouble((first + i) % count, lag);
     cut((first + i) % count, lag, 1);
@@ -140,6 +144,13 @@ void Faults::cut(NodeId id, Duration span, double share) {
 void Faults::lose_data(NodeId id, Duration span) {
   Node& node = cluster_.nodes[id];
   forgetful_.insert(id);
+  if (reach_ == Reach::kRollbacks) {
+    restart(id, span);
+    world_.count(all_peers_would_expose(id, copies_[id]) ? "old disk"
+                                                         : "old disk that some peer can't expose");
+    node.platter = copies_[id];
+    return;
+  }
   const uint64_t kind = world_.below(8);
   if (kind == 0) {
     world_.count("frame damaged while running");
@@ -251,7 +262,7 @@ void Faults::give_foreign_disk(NodeId id) {
 void Faults::strike_for_good() {
   const size_t count = cluster_.nodes.size();
   const NodeId first = world_.below(count);
-  const bool restarts_all = world_.chance(0.7);
+  const bool restarts_all = world_.chance(0.7) && !cluster_.options.service.resumes_with_all;
   for (NodeId id = 0; restarts_all && id < count; ++id) restart(id, world_.between(1ms, 300ms));
   if (minority_ > 0 && world_.chance(0.3)) {
     world_.count("link cut for good");

@@ -14,6 +14,9 @@ class Faults {
     kEverywhere,
     /// As that, but the loss is of single batches, on any number of nodes. One good copy of each is left.
     kBatches,
+    /// As `kEverywhere`, but the loss is of a disk that goes back to any moment, whether or not a peer can
+    /// tell.
+    kRollbacks,
   };
 
   Faults(Cluster& cluster, Reach reach, size_t minority)

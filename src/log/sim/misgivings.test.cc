@@ -1,6 +1,5 @@
 // Disks that seem whole and may not be, while the only other holder of some rounds is away.
 
-#include "base/setting.testing.h"
 #include "log/sim/scenario.testing.h"
 
 namespace seamgrid::roundlog::sim {
@@ -8,7 +7,10 @@ namespace {
 
 class Misgivings : public Scenario {
  protected:
-  Misgivings() { EXPECT_TRUE(append(7) && levels()); }
+  explicit Misgivings(const ServiceOptions& service = ClusterOptions().service)
+      : Scenario(3, {0, 1, 2}, service) {
+    EXPECT_TRUE(append(7) && levels());
+  }
 
   void put_back(NodeId node, const Platter& copy, bool shows = true) {
     nodes[node].crash();
@@ -45,7 +47,7 @@ class Misgivings : public Scenario {
   }
   static void flip_bit(Bytes& segment, size_t offset) { segment[offset] ^= 4; }
 
-  void expect_to_wait_for_node_1() {
+  void expect_to_wait_until_node_1_starts() {
     EXPECT_EQ(reopen(), std::nullopt);
     restart(0);
     EXPECT_EQ(reopen(), std::nullopt);
@@ -53,7 +55,10 @@ class Misgivings : public Scenario {
     nodes[1].start();
     EXPECT_EQ(reopen(), 14);
     EXPECT_TRUE(levels());
+  }
 
+  void expect_to_wait_for_node_1() {
+    expect_to_wait_until_node_1_starts();
     for (Node& node : nodes) node.crash();
     for (const NodeId node : {0, 2}) nodes[node].start();
     EXPECT_EQ(reopen(), 14) << "a disk that was confirmed needs no more than any other";
@@ -65,10 +70,86 @@ TEST_F(Misgivings, ACopyWaitsForThePeerThatMayKnowMore) {
   expect_to_wait_for_node_1();
 }
 
-/// A known issue: journal/bugs/recovery/bug-old_disks_resume_unnoticed.md.
-TEST_F(Misgivings, DISABLED_AWholeDiskThatIsRolledBackWaitsToo) {
-  put_back_beside_absent_peer(setting("CONTROL", 0) != 0);
+TEST_F(Misgivings, AWholeDiskThatIsRolledBackWaitsToo) {
+  nodes[0].crashes_reboot = false;
+  put_back_beside_absent_peer(/*shows=*/false);
   expect_to_wait_for_node_1();
+}
+
+TEST_F(Misgivings, ADiskIsSuspectThroughRestartsUntilItIsConfirmed) {
+  nodes[0].crashes_reboot = false;
+  restart(0);
+  EXPECT_FALSE(nodes[0].service->disk_age().is_suspect);
+  ASSERT_TRUE(levels());
+  put_back_beside_absent_peer(/*shows=*/false);
+  nodes[0].crashes_reboot = true;
+  for (const bool is_confirmed : {false, true}) {
+    if (is_confirmed) nodes[0].service->confirm_disk();
+    world.run_for(1s);
+    restart(0);
+    EXPECT_EQ(nodes[0].service->disk_age().is_suspect, !is_confirmed);
+  }
+}
+
+TEST_F(Misgivings, NoCrashPassesForARollback) {
+  nodes[0].crashes_reboot = false;
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  for (int crash = 0; crash < 1500; ++crash) {
+    for (uint64_t turns = world.below(6); turns != 0; --turns) {
+      std::ignore = producer->offer(1, 12'000);
+      consumer.confirm();
+      world.run_for(world.between(0ms, 6ms));
+    }
+    restart(0);
+    ASSERT_FALSE(nodes[0].service->disk_age().is_suspect) << "crash " << crash;
+  }
+  EXPECT_GT(world.counters["segment removed"], 100);
+}
+
+/// Each crash is a reboot, so nothing shows that a disk has gone back.
+class ResumingWithAll : public Misgivings {
+ protected:
+  ResumingWithAll() : Misgivings(with_all(ClusterOptions().service)) {}
+
+  static ServiceOptions with_all(ServiceOptions service) {
+    service.resumes_with_all = true;
+    return service;
+  }
+};
+
+TEST_F(ResumingWithAll, ADiskThatIsRolledBackWaitsAndNeedsNoOperator) {
+  put_back_beside_absent_peer(/*shows=*/false);
+  expect_to_wait_until_node_1_starts();
+}
+
+TEST_F(ResumingWithAll, SoDoesOneFromBeforeTheStream) {
+  const Platter copy = nodes[0].platter;
+  nodes[2].crash();
+  stream = cluster.create_stream({0, 1, 2});
+  ASSERT_TRUE(reopen() && append(14));
+  producer.reset();
+  nodes[1].crash();
+  world.run_for(100ms);
+  put_back(0, copy, /*shows=*/false);
+  nodes[2].start();
+  expect_to_wait_until_node_1_starts();
+}
+
+TEST_F(ResumingWithAll, AnEmptyDiskIsHeardLikeAnyOther) {
+  for (Node& node : nodes) node.crash();
+  nodes[1].platter.clear();
+  for (Node& node : nodes) node.start();
+  EXPECT_EQ(reopen(), 7);
+}
+
+TEST_F(ResumingWithAll, AnOperatorEndsTheWaitForADeadMachine) {
+  for (Node& node : nodes) node.crash();
+  for (const NodeId node : {0, 2}) nodes[node].start();
+  EXPECT_EQ(reopen(), std::nullopt);
+  EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
+  accept_losses();
+  EXPECT_EQ(reopen(), 7);
 }
 
 TEST_F(Misgivings, ACopyFromBeforeTheStreamWaitsToo) {

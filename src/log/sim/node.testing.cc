@@ -87,6 +87,7 @@ void Node::start() {
   });
   disk->reports_before_sync = cluster_.options.bug == Bug::kAcknowledgeBeforeSync;
   disk->was_copied = disk_is_copy;
+  disk->last_witnessed = witnessed_;
   if (disk_is_full) disk->stalled_until = Time::max();
   ServiceOptions options = cluster_.options.service;
   options.self = id_;
@@ -104,6 +105,7 @@ void Node::crash() {
   if (!is_up()) return;
   disk->lose_power();
   disk_is_copy = disk->was_copied;
+  witnessed_ = crashes_reboot ? std::nullopt : disk->last_witnessed;
   service.reset();
   disk.reset();
   readers_.clear();

@@ -71,6 +71,33 @@ TEST(Simulation, KeepsEveryPromiseWhileCommitsWait) {
     EXPECT_EQ(simulate(seed, {.commits_wait = true}).violation, "") << "seed " << seed;
 }
 
+class UnseenRollbacks : public testing::TestWithParam<Rollbacks> {};
+
+TEST_P(UnseenRollbacks, LoseNothing) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", 24);
+  uint64_t unseen = 0;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    Outcome outcome = simulate(seed, {.trace = seeds == 1, .rollbacks = GetParam()});
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    unseen += outcome.counters["old disk that some peer can't expose"];
+  }
+  EXPECT_GT(unseen, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, UnseenRollbacks,
+                         testing::Values(Rollbacks::kWithoutReboots, Rollbacks::kResumingWithAll));
+
+TEST(Simulation, UnseenRollbacksLoseRoundsWithoutEitherGuard) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    const std::string violation = simulate(seed, {.rollbacks = Rollbacks::kUnguarded}).violation;
+    if (violation.empty() || violation.starts_with("waited in vain")) continue;
+    fmt::print("seed {}: {}\n", seed, violation);
+    return;
+  }
+  FAIL() << "no seed lost any";
+}
+
 TEST(Simulation, ReplaysFromItsSeed) { EXPECT_EQ(simulate(3).counters, simulate(3).counters); }
 
 class PlantedBug : public testing::TestWithParam<Bug> {};

@@ -36,12 +36,13 @@ struct Load {
 
 class Simulation {
  public:
-  Simulation(Cluster& cluster, uint32_t replicas, bool commits_wait)
+  Simulation(Cluster& cluster, uint32_t replicas, const SimulationOptions& options)
       : cluster_(cluster),
         world_(cluster.world),
         replicas_(replicas),
-        commits_wait_(commits_wait),
-        faults_(cluster, pick_reach(), (replicas - 1) / 2) {}
+        commits_wait_(options.commits_wait),
+        faults_(cluster, options.rollbacks != Rollbacks::kNone ? Faults::Reach::kRollbacks : pick_reach(),
+                (replicas - 1) / 2) {}
 
   void run() {
     world_.mishap = std::array{0.0, 0.002, 0.02, 0.06}[world_.below(4)];
@@ -281,11 +282,14 @@ bool is_level(Cluster& cluster, StreamId stream) {
 Outcome simulate(uint64_t seed, const SimulationOptions& options) {
   const Shape shape = kShapes[seed % kShapes.size()];
   const Duration catalog_delay = seed / kShapes.size() % 2 == 0 ? 5ms : 700ms;
-  Cluster cluster(seed, {.nodes = shape.nodes, .longest_catalog_delay = catalog_delay, .bug = options.bug});
+  ClusterOptions settings{.nodes = shape.nodes, .longest_catalog_delay = catalog_delay, .bug = options.bug};
+  settings.service.resumes_with_all = options.rollbacks == Rollbacks::kResumingWithAll;
+  Cluster cluster(seed, settings);
+  for (Node& node : cluster.nodes) node.crashes_reboot = options.rollbacks != Rollbacks::kWithoutReboots;
   cluster.world.tracing = options.trace;
   Outcome outcome;
   try {
-    Simulation(cluster, shape.replicas, options.commits_wait).run();
+    Simulation(cluster, shape.replicas, options).run();
   } catch (const Violation& violation) {
     outcome.violation = violation.what();
     if (options.trace) print_disks(cluster);

@@ -9,10 +9,14 @@ struct Outcome {
   Counters counters;
 };
 
+/// Whether disks may be rolled back though no peer could tell, and what then keeps the rounds.
+enum class Rollbacks : uint8_t { kNone, kWithoutReboots, kResumingWithAll, kUnguarded };
+
 struct SimulationOptions {
   Bug bug = Bug::kNone;
   bool trace = false;
   bool commits_wait = false;  ///< See `Writer::share_commits`.
+  Rollbacks rollbacks = Rollbacks::kNone;
 };
 
 /// Runs a cluster under random load and faults, heals it, and checks that it recovers and falls quiet. The

@@ -14,6 +14,7 @@
 #include "base/thread_rank.h"
 #include "log/storage/copy_marks.h"
 #include "log/storage/segment_files.h"
+#include "log/storage/witness.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -34,7 +35,8 @@ class FileDisk final : public Disk {
       : post_(std::move(post)),
         has_copies_(has_copies),
         mark_(directory / "mark"),
-        files_(std::move(directory), *closing_) {
+        files_(std::move(directory), *closing_),
+        witness_(mark_.parent_path().parent_path()) {
     asio::post(writer_, [this] {
       pthread_setname_np(pthread_self(), "seamgrid-disk");
       set_thread_rank(ThreadRank::kAnswers);
@@ -72,6 +74,10 @@ class FileDisk final : public Disk {
   Provenance provenance(uint64_t last_segment) const override {
     return read_provenance(mark_, files_.path_of(last_segment));
   }
+
+  std::optional<Milestone> witnessed() const override { return witness_.found(); }
+
+  void witness(const Milestone& reached) override { witness_.note(reached); }
 
   void mark_as_original(uint64_t after, const std::function<void(uint64_t)>& on_marked) override {
     asio::post(remover_, [this, after, on_marked] {
@@ -203,6 +209,7 @@ class FileDisk final : public Disk {
   std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   SegmentFiles files_;
+  Witness witness_;
   std::atomic<int> last_read_error_ = 0;
   // Only for the writer's thread.
   Time next_directory_check_;

@@ -1,5 +1,7 @@
 #include "log/storage/journal.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/hash.h"
 
@@ -77,6 +79,7 @@ void Journal::submit() {
   JournalSegment& segment = segments_.back();
   const Location location{segment.number, static_cast<uint32_t>(segment.bytes),
                           static_cast<uint32_t>(written_->size())};
+  writing_to_ = segment.number;
   segment.bytes += location.size;
   bytes_ += location.size;
   segment_is_full_ = segment.bytes >= options_.segment_bytes;
@@ -91,8 +94,13 @@ void Journal::finish_write(const std::string& error) {
   }
   writing_ = false;
   synced_frame_++;
+  const Milestone synced{writing_to_, synced_frame_};
   const auto actions = std::exchange(after_written_, {});
   submit();
+  // Invariant: the witness has a frame before anyone is told what that holds, which is once it is followed.
+  // It names no later one, since damage to the last frame is no rollback. A run's first stands for those of
+  // earlier runs.
+  disk_.witness(std::exchange(last_synced_, synced).value_or(synced));
   for (const auto& action : actions) action();
   handlers_.on_synced();
 }
@@ -107,6 +115,14 @@ void Journal::when_followed(uint64_t frame, std::function<void()> action) {
   if (frame < open_frame()) return when_synced(frame + 1, std::move(action));
   SG_CHECK(frame == open_frame() && open_->size() != 0);
   after_next_.push_back(std::move(action));
+}
+
+bool Journal::has_reached(const Milestone& milestone) const {
+  // A run may end just after it has freed the witness's segment, but only if that ends with the witness's
+  // frame.
+  if (!segments_.empty() && segments_.front().first_frame == milestone.frame + 1) return true;
+  return milestone.frame <= synced_frame_ &&
+         std::ranges::count(segments_, milestone.segment, &JournalSegment::number) != 0;
 }
 
 size_t Journal::unsynced_bytes() const {

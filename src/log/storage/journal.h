@@ -56,6 +56,8 @@ class Journal {
   uint64_t synced_frame() const { return synced_frame_; }
   /// 0 if the journal is empty.
   uint64_t last_written_segment() const { return segments_.empty() ? 0 : segments_.back().number; }
+  /// Whether this journal is the one that got there.
+  bool has_reached(const Milestone& milestone) const;
   /// With an allowance for each waiting action.
   size_t unsynced_bytes() const;
   uint64_t bytes() const { return bytes_; }
@@ -100,6 +102,8 @@ class Journal {
   bool segment_is_full_ = true;  ///< The next frame starts a new one.
   uint64_t bytes_ = 0;           ///< Of `segments_`.
   uint64_t synced_frame_;
+  uint64_t writing_to_ = 0;               ///< The segment of the frame in `written_`.
+  std::optional<Milestone> last_synced_;  ///< By this run.
   // The two buffers take turns.
   std::shared_ptr<FrameBuffer> open_ = std::make_shared<FrameBuffer>();
   std::shared_ptr<FrameBuffer> written_ = std::make_shared<FrameBuffer>();

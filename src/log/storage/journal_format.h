@@ -67,16 +67,17 @@ struct NodeRecord {
   GivenUp given_up;
   uint64_t found_old_at = 0;  ///< See `Hello`.
   std::vector<Doubt> doubts;  ///< No more than `GivenUp::kMostListed`.
-  /// See `Provenance`. It lasts until every stream in the catalog has a state.
+  /// See `Provenance` and `Disk::witnessed`. It lasts until every stream in the catalog has a state.
   bool copied = false;
   uint64_t marked = 0;  ///< By the last `Disk::mark_as_original`.
   /// The name of a copy of the journal that is kept only in case a disk proves old, if `copy_awaits` has any.
   uint64_t copy_for_now = 0;
   /// These have yet to compare their disks with a heartbeat from after these stamps.
   std::map<NodeId, uint64_t> copy_awaits;
+  bool is_suspect = false;  ///< See `DiskAge`.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
             known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts, copied, marked,
-            copy_for_now, copy_awaits)
+            copy_for_now, copy_awaits, is_suspect)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

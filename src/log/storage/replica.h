@@ -112,6 +112,8 @@ class Replica {
   bool change_noted = false;
   /// An operator has let its peers go on from old disks, and its log hasn't been seen to be theirs since.
   bool awaits_outcome = false;
+  /// It hasn't voted since the node started, under `ServiceOptions::resumes_with_all`.
+  bool awaits_all = false;
   /// The latest resumption of which a peer has told, and the log's end when it first did.
   std::pair<std::optional<uint64_t>, Index> heard_resumption;
   /// The latest resumption of which a writer has told, and for which it has asked its peers.

@@ -23,10 +23,16 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   const int stamps = int(replayed.stamps_in_last_segment) - 2;
   const bool is_too_quick =
       files.mark == 0 && stamps > 0 && files.written_in < FailureDetector::Policy::kHeartbeat / 2 * stamps;
-  if (files.copied || is_too_quick || files.mark < node_.marked) {
-    spdlog::info(
-        "the journal's files are copies, so its streams wait until their other replicas can confirm them");
-    node_.copied = true;
+  const std::optional<Milestone> witnessed = disk.witnessed();
+  const bool went_back = journal_.synced_frame() != 0 && witnessed && !journal_.has_reached(*witnessed);
+  if (!went_back && journal_.synced_frame() != 0)
+    disk.witness(
+        {journal_.last_written_segment(), journal_.synced_frame()});  // This run may free older segments.
+  const bool are_copies = files.copied || is_too_quick || files.mark < node_.marked;
+  if (are_copies || went_back) {
+    spdlog::info("the journal{}, so this node votes only once the others have confirmed it",
+                 are_copies ? "'s files are copies" : " has gone back since the machine booted");
+    node_.copied = node_.is_suspect = true;
   }
   for (auto& [id, replica] : replicas_) {
     index_.emplace(id, &replica);
@@ -36,6 +42,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     }
     replica.last_frame = journal_.synced_frame();
     replica.votes.copied |= node_.copied;
+    replica.awaits_all = awaits_all_;
     if (replica.standing == Standing::kLost || node_.copied) save_state(replica);
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
@@ -73,7 +80,10 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   index_.emplace(stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
-  if (standing != Standing::kVoter) replica.votes.copied = node_.copied;
+  if (standing != Standing::kVoter) {
+    replica.votes.copied = node_.copied;
+    replica.awaits_all = awaits_all_;
+  }
   if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);
@@ -293,6 +303,11 @@ void Store::note_gone_back(NodeId node) {
     replica.votes.gone_back.push_back(node);
     save_state(replica);
   }
+}
+
+void Store::note_all_placed() {
+  awaits_all_ = false;
+  if (std::exchange(node_.copied, false)) save_node();
 }
 
 void Store::distrust() {

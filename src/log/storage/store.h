@@ -70,6 +70,9 @@ class Store {
   void note_given_up(GivenUp::Stream stream);
   /// For a peer whose disk was found old. A stream may have moved there unseen, so all take note.
   void note_gone_back(NodeId node);
+  /// Every stream on which an earlier run may have voted now has a replica. Later ones owe nothing to the
+  /// disk.
+  void note_all_placed();
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
@@ -156,6 +159,7 @@ class Store {
   std::deque<Cached> cached_;
   size_t cached_bytes_ = 0;
   bool keeps_for_good_ = false;
+  bool awaits_all_ = options_.resumes_with_all;  ///< For each new `Replica::awaits_all`.
   uint64_t last_vote_frame_;
   uint64_t held_bytes_ = 0;
   uint64_t rounds_saved_ = 0;

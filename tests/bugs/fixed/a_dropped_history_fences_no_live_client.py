@@ -7,6 +7,7 @@ import time
 
 import seamgrid
 from admin_lab import CONTROL, MODEL, Lab, rows, wait
+from reboots import reboot
 
 lab = Lab(3)
 lab.write("s", 1, 10)
@@ -26,6 +27,7 @@ for n in 0, 1:
     lab.copy(f"backup{n}", f"node{n}")
     for segment in lab.file.parent.glob(f"node{n}/journal/*.segment"):
         segment.touch()  # As a whole disk goes back: nothing shows that it is a copy.
+    reboot(lab.file.parent / f"node{n}")
 lab.start(0, 1)
 assert lab.serve()
 cluster = seamgrid.Cluster(lab.file)

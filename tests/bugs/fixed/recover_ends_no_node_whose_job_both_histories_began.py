@@ -25,6 +25,7 @@ begin()
 lab.stop(0, 1, 2)
 if not CONTROL:
     lab.roll_back(0, 1)
+    lab.reboot(0, 1)
 lab.start(0, 1)
 begin()
 for turn in range(10):  # This history is the longer one.

@@ -39,7 +39,10 @@ assert lab.upgraded()
 
 # Two machines are restored while the third is away. The job runs again, so its owner cancels it again.
 lab.stop(0, 1, 2)
-lab.put_back(0, 1)
+lab.roll_back(0, 1)
+lab.start(0, 1, release=FIRST)  # It writes a journal that shows no sign of the copy.
+assert lab.serve()
+lab.stop(0, 1)
 lab.start(0, 1, release=NEW)
 assert lab.serve()
 second = cancel()

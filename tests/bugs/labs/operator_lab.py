@@ -14,6 +14,7 @@ import numpy as np
 import seamgrid
 import stim
 from common import TMP
+from reboots import reboot
 
 TMP.chmod(0o755)
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -161,6 +162,11 @@ class Lab:
         for n in nodes:
             for segment in TMP.glob(f"node{n}/journal/*.segment"):
                 segment.touch()
+
+    def reboot(self, *nodes):
+        """After it, nothing on these stopped nodes' machines shows a rollback."""
+        for n in nodes:
+            reboot(TMP / f"node{n}")
 
     def end_of(self, name, tag):
         """The shot from which a new producer goes on, or None if it can't open the stream."""

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from common import TMP
+from reboots import reboot
 from job.slurm_stand_ins import STAND_INS, machines_at
 
 TMP.chmod(0o755)  # A node that root starts becomes another user.
@@ -113,11 +114,12 @@ class Lab:
             subprocess.run(["cp", "-a", "--sparse=always", TMP / f"{name}{n}", TMP / f"node{n}"], check=True)
 
     def roll_back(self, *nodes):
-        """As whole disks go back: nothing shows that the files are copies."""
+        """As whole disks go back across a reboot: nothing shows that the files are copies."""
         self.put_back(*nodes)
         for n in nodes:
             for segment in TMP.glob(f"node{n}/journal/*.segment"):
                 segment.touch()
+            reboot(TMP / f"node{n}")
 
     def wipe(self, n):
         shutil.rmtree(TMP / f"node{n}", ignore_errors=True)

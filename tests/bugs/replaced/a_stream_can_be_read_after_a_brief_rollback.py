@@ -43,6 +43,7 @@ def first_history():
 process.join()
 lab.kill(0, 1, 2)
 lab.roll_back(0, 1)
+lab.reboot(0, 1)
 lab.start(0, 1)
 assert lab.serve()
 write(2, 4)

@@ -17,6 +17,7 @@ time.sleep(2)
 
 lab.kill(0, 1, 2)  # Two old disks resume, since the node that knows better is away. Then it returns.
 lab.roll_back(0, 1)
+lab.reboot(0, 1)
 lab.start(0, 1)
 assert lab.serve()
 lab.start(2)

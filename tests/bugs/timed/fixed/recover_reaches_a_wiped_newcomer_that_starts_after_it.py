@@ -11,11 +11,12 @@ lab.copy(0, 1, 2)
 lab.start(0, 1, 2)
 assert lab.serve(120) and lab.join(3, "add", timeout_s=240)[0] == 0
 lab.stop(0, 1, 2, 3)
-lab.put_back(0, 1, 2)
+lab.roll_back(0, 1, 2)
+lab.reboot(0, 1, 2)
 lab.wipe(3)
 lab.start(0, 1, 2)
 assert lab.serve(120)
-for _ in range(5):
+while True:
     (TMP / "node3.log").unlink()
     began, recover = time.time(), lab.spawn("recover")
     time.sleep(1.5)
@@ -28,4 +29,4 @@ for _ in range(5):
     lab.kill(3)
     lab.wipe(3)
 say(output, lab.run("recover"))
-assert not came_in_time or "to be added again" in output, output
+assert "to be added again" in output, output

@@ -1,0 +1,82 @@
+# A disk that may have gone back votes nowhere until it is confirmed
+
+## The problem
+
+Release 0.4.0 knew a copy of a node's files by their times, and an old disk by what its peers remembered. Two holes were left.
+
+- A whole disk that is rolled back keeps its times. If the one running peer was away since the snapshot, nothing showed it. On three real nodes, 10 of 20 acknowledged shots were lost.
+  [The earlier entry](../bugs/recovery/bug-old_disks_resume_unnoticed.md#a-whole-disk-that-is-rolled-back) proved that no fix exists, but assumed that a machine remembers nothing outside its disk. That is true only across a reboot.
+- The log refused a copy, but etcd resumed from it. The catalog then forked, and the newest node came back as `failing`, though only one disk of three was old.
+
+## The rule
+
+A disk is *suspect* if its files are copies, or if its machine saw the journal get further. Its replicas and its etcd member then vote only once one of these has happened:
+
+1. Enough others are at work without it, and it has caught up from them.
+2. All the others have answered, and none has lost its own data.
+3. An operator has run `recover`.
+
+`resume = "all"` treats every disk so after every restart. It leaves out "none has lost its own data": the disk that was rolled back is exposed as old, and would otherwise keep the intact majority waiting for an operator.
+That is safe while the bad disks are a minority, since each acknowledged write then has an intact holder among all who answer.
+
+The journal saves the suspicion twice. `copied` ends when the catalog has been read, and `is_suspect` only when the node's etcd has its place again. With one flag, a power loss between those moments would have cleared a disk that etcd never checked.
+
+## The witness
+
+After each sync, the node writes the segment and number of the frame before it to `/dev/shm/seamgrid-witness-UID/`. A start that doesn't find that frame is suspect.
+It isn't *old*, which would be stronger: a whole cluster that is put back from a cold backup must start without `recover`.
+
+| Choice | Why |
+|---|---|
+| `/dev/shm` alone, and not `$RUNTIME_DIRECTORY` | It is there for `up`, a bare node, any user and a Slurm job, and the systemd unit needs no change. A job may also inherit another service's variable. |
+| A segment and a frame's number, and not the frame's header as in the prototype | Damage to a header that its trailer repairs would have passed for a rollback. It also puts the rule in `Journal`, which the simulator runs. |
+| The frame before the last | Nobody is told of the last, and damage to it must cost no wait. |
+| Known by the directory's real path | By the cluster's identity and the node's id, a drill on the same machine would make the live node suspect. |
+| The 1,000 latest are kept for each user, 4 MB at most | Removing those whose directory has gone would remove one in the middle of its rollback. |
+| Made again within a second if it is removed | systemd empties a user's shared memory at logout. |
+
+**A wrong guess.** That the witness's segment can't have been freed. It can, if the node is killed between the sync that frees it and the next note. So a journal that starts just after the witness's frame counts as having reached it.
+
+**Cost.** One `pwrite` for each frame, while the next is being written. In a loop of 2,000 synced blocks, three times on a busy machine, its median was 2.3 to 3.3 µs, beside 260 to 510 µs for the block. An acknowledgement waits for two blocks. The difference wasn't measured end to end.
+
+## Why `resume = "all"` is off
+
+A power loss that leaves one machine dead would need an operator, and so would the restart of one node of three while another is down. A sweep must finish while any minority fails.
+Waiting for all only after a reboot would give up the same, for just the fault that power losses are. So neither a fix nor a refusal is possible by default.
+
+## What remains
+
+Each needs a round's other holders to be silent or old too, so the faults make a majority.
+
+| Case | With `resume = "all"` | Proof |
+|---|---|---|
+| A rollback after which the witness is gone: a reboot, a new container or allocation, another path or user, or a logout while the node was stopped | Cured | [The two stories](../bugs/recovery/bug-old_disks_resume_unnoticed.md#a-whole-disk-that-is-rolled-back). In a power loss the witness is gone too, so the nodes again see the same bits in both. |
+| Every holder of a round goes back, as a lone node does. That is a majority of the replicas that the old disks know, however far the cluster has grown since. | Remains | All who answer have what they would have had if the cluster had stopped at the snapshot. That must start again. |
+| A snapshot that includes memory is resumed | Remains | The node doesn't restart. It and its laggard peer see just what they would if it had been paused and the third node had died, and then the stream must go on. |
+| `recover --yes` while the other holder is away | Remains | It is the order to go on without that node. It names the streams. |
+| The snapshot includes a cluster file without the key | Remains | The node runs as by default. |
+
+One more has no proof, and wasn't cured. The witness and the stamps follow the journal, and etcd's own writes reach neither. So a snapshot from the last second before a stop may pass for current, and lack a change of the catalog.
+If the nodes that resume first all lack it, it is lost. The rounds of a stream that was opened then stay in the other holder's journal, and `recover` brings them back.
+
+## `recover` looks again
+
+`recover --yes` judged the nodes once. One that began to answer later was left out of its wait, so `recover` either timed out beside a fork, or said that the cluster served without that node's streams.
+Now it examines the nodes again, as if it had been run twice, once for each node that appears. After a rebuild it first lets the others take the new catalog, or it would rebuild that too.
+A longer wait at the start would only have moved the race.
+
+## Tests
+
+Both simulators roll a minority's disks back to when no running peer could tell.
+
+| Simulator | Without a guard | Suspect disks | `resume = "all"` |
+|---|---|---|---|
+| The log's, `Simulation/UnseenRollbacks` | Seed 5 loses rounds | 0 of 300 seeds fail | 0 of 300 |
+| The catalog's, `CatalogSimulation/UnseenRollbacks` | 300 of 300 fail | 0 of 300 | 0 of 300 |
+
+The catalog's snapshots are at least 2 s old, so they leave out the last case above.
+On real nodes: `a_rolled_back_disk_loses_no_round`, `a_rolled_back_machine_loses_no_round_if_all_must_resume` and `recover_ends_though_a_node_starts_meanwhile`.
+Tests that need two histories now roll the disks back and then remove the witnesses, as a reboot would.
+
+**Not explained.** While etcd still resumed from copies, `recover` looked again in 41 runs of such a fork, and ended in 40. In the other, two nodes stayed `catching_up`, and it timed out.
+Both sides had probably used one Raft term. A fork now takes a rollback across a reboot.
