@@ -82,6 +82,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Rates too low to count](decisions/splitting.md)
 - [The rounds that a user states for a file](decisions/stated-rounds.md)
 - [Stragglers: stopped units, giant windows and cold memory](decisions/stragglers.md)
+- [A disk that may have gone back votes nowhere until it is confirmed](decisions/suspect-disks.md)
 - [A sweep's numbers, and keeping them](decisions/sweep-results.md)
 - [The sweep's threads](decisions/sweep-threads.md)
 - [Who gets a core when all are busy](decisions/thread-ranks.md)
@@ -673,7 +674,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A late replica dropped lost rounds unless all its peers could witness](bugs/recovery/bug-a_returning_replica_names_its_rounds_after_a_replacement.md)
 - [A returning replica dropped its rounds without setting them aside](bugs/recovery/bug-a_returning_replica_names_rounds_that_were_read_past.md)
 - [A returning replica reports a loss that never was: fixed in part](bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md)
-- [A whole disk that is rolled back can lose acknowledged rounds: no fix is possible](bugs/recovery/bug-a_rolled_back_disk_loses_no_round.md)
+- [A whole disk that was rolled back could lose acknowledged rounds: fixed until the machine reboots](bugs/recovery/bug-a_rolled_back_disk_loses_no_round.md)
 - [A run that `recover` had missed was dropped without a word](bugs/recovery/bug-a_run_that_recover_missed_is_kept_or_named.md)
 - [A consumer that stayed open through a restore skipped new rounds](bugs/recovery/bug-a_running_consumer_skips_nothing_after_a_restore.md)
 - [A repeated `recover --gone` revoked nothing](bugs/recovery/bug-a_second_recover_revokes_the_machine_that_is_gone.md)
