@@ -31,13 +31,15 @@ class Stored:
         self.folder = ROOT / "tests" / "stored" / f"cluster-v{version}"
         self.arrays = dict(np.load(self.folder / "streams.npz"))
         self.circuit = stim.Circuit(str(self.arrays["circuit"]))
+        self.fetched = self.folder.with_name(f"sweep-v{version}-fetched")
         self.length = length
 
     def unpack(self, directory: Path, *members: str) -> None:
         subprocess.run(["tar", "-xf", self.folder / "cluster.tar.xz", "-C", directory, *members], check=True)
 
 
-FIRST, SECOND, THIRD, FOURTH = Stored(1, 60), Stored(2, 200), Stored(3, 200), Stored(4, 200)
+FIRST = Stored(1, 60)
+SECOND, THIRD, FOURTH, FIFTH = (Stored(version, 200) for version in (2, 3, 4, 5))
 
 
 @pytest.fixture
@@ -89,7 +91,9 @@ def check(client: sg.Cluster, stored: Stored, name: str) -> None:
 
 
 @pytest.mark.parametrize(
-    "stored", [FIRST, SECOND, THIRD, FOURTH], ids=["e471366", "f6cc9c6", "843e18f", "c689fd7a"]
+    "stored",
+    [FIRST, SECOND, THIRD, FOURTH, FIFTH],
+    ids=["e471366", "f6cc9c6", "843e18f", "c689fd7a", "c5f07634"],
 )
 def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
     cluster = stored_cluster
@@ -156,16 +160,18 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     check(sg.Cluster(cluster.file), stored, "closed")
 
 
-@pytest.mark.parametrize("stored", [SECOND, THIRD, FOURTH], ids=["f6cc9c6", "843e18f", "c689fd7a"])
+@pytest.mark.parametrize(
+    "stored", [SECOND, THIRD, FOURTH, FIFTH], ids=["f6cc9c6", "843e18f", "c689fd7a", "c5f07634"]
+)
 def test_its_jobs_end_with_their_exact_counts(
     stored_cluster: Cluster, stored: Stored, tmp_path: Path
 ) -> None:
     cluster = stored_cluster
     jobs = json.loads((stored.folder / "jobs.json").read_text())
 
-    if stored is THIRD:  # These fetches go on top of the release's own.
+    if stored in (THIRD, FIFTH):  # These fetches go on top of the release's own.
         for name in "finished", "running":
-            shutil.copytree(stored.folder.with_name("sweep-v3-fetched") / name, tmp_path / jobs[name])
+            shutil.copytree(stored.fetched / name, tmp_path / jobs[name])
 
     def fetch(job: str) -> dict[str, list[int]]:
         cluster.run("job", "wait", job)

@@ -1,4 +1,4 @@
-"""A stopped node on which c689fd7a's devices and programs were in mid-shot, each with unread rounds."""
+"""Stopped nodes on which releases' devices and programs were in mid-shot, each with unread rounds."""
 
 import json
 import zlib
@@ -16,8 +16,8 @@ from upgrades.test_stored_clusters import Stored, stopped_cluster, stored_cluste
 class StoredDevices(Stored):
     """`streams.json` has each stream's source, where the release left it, and the release's last tally."""
 
-    def __init__(self) -> None:
-        self.folder = ROOT / "tests" / "stored" / "devices-v4"
+    def __init__(self, version: int) -> None:
+        self.folder = ROOT / "tests" / "stored" / f"devices-v{version}"
 
 
 def open_stream(client: seamgrid.Cluster, name: str, stream: dict) -> seamgrid.Device | seamgrid.ProgramRun:
@@ -56,9 +56,9 @@ def count(device: seamgrid.Device | seamgrid.ProgramRun, updates: Iterable[seamg
         device.confirm(json.dumps([edges, answers]).encode())
 
 
-@pytest.mark.parametrize("stored", [StoredDevices()], ids=["c689fd7a"])
+@pytest.mark.parametrize("stored", [StoredDevices(4), StoredDevices(5)], ids=["c689fd7a", "c5f07634"])
 def test_each_goes_on_as_the_release_did(stored_cluster: Cluster, stored: Stored) -> None:  # noqa: F811
-    client, records = seamgrid.Cluster(stored_cluster.file), np.load(stored.folder / "records.npz")
+    client, records = seamgrid.Cluster(stored_cluster.file), np.load(StoredDevices(4).folder / "records.npz")
     for name, stream in json.loads((stored.folder / "streams.json").read_text()).items():
         device = open_stream(client, name, stream)
         assert [list(device.position), device.state.decode()] == stream["left"], name

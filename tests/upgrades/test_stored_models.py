@@ -1,4 +1,4 @@
-"""Models and decoders that 843e18f pickled, of circuits and of hand-built graphs."""
+"""Models and decoders that 843e18f and c5f07634 pickled, of circuits and of hand-built graphs."""
 
 import pickle
 
@@ -11,6 +11,7 @@ from harness import ROOT
 
 STORED = np.load(ROOT / "tests" / "stored" / "models-v3" / "models.npz")
 NAMES = [key.removesuffix(".model") for key in STORED if key.endswith(".model")]
+FIFTH = np.load(ROOT / "tests" / "stored" / "models-v5" / "models.npz")
 FAR_SPREAD = ["weighted torus", "log-odds", "small weights", "wide weights", "negative weights"]
 
 
@@ -20,6 +21,14 @@ def test_a_model_gives_its_releases_edges(name: str, rule: str) -> None:
     decoder = sg.Decoder(pickle.loads(STORED[f"{name}.model"].tobytes()), rule=rule)
     edges = [decoder.decode_to_edges_array(shot) for shot in STORED[f"{name}.events"]]
     assert np.array_equal(np.concatenate(edges), STORED[f"{name}.{rule}"])
+
+
+@pytest.mark.parametrize("rule", ["plain", "correlated", "accurate", "ensemble"])
+@pytest.mark.parametrize("name", [key.removesuffix(".model") for key in FIFTH if key.endswith(".model")])
+def test_a_model_of_version_6_or_7_gives_its_releases_edges(name: str, rule: str) -> None:
+    decoder = sg.Decoder(pickle.loads(FIFTH[f"{name}.model"].tobytes()), rule=rule)
+    edges = [decoder.decode_to_edges_array(shot) for shot in FIFTH[f"{name}.events"]]
+    assert np.array_equal(np.concatenate(edges), FIFTH[f"{name}.{rule}"])
 
 
 @pytest.mark.parametrize(

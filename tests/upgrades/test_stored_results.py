@@ -1,4 +1,4 @@
-"""Directories of results that 843e18f wrote. Those of earlier releases are in test_sweep_results.py."""
+"""Directories of results that 843e18f and c5f07634 wrote. Earlier ones are in test_sweep_results.py."""
 
 import json
 import shutil
@@ -28,7 +28,12 @@ def sweep_to(max_shots: int, out: Path) -> int:
 
 @pytest.mark.parametrize(
     ("name", "own_shots"),
-    [("sweep-v3", 500), ("sweep-v3-shared/appended", 500), ("sweep-v3-shared/taken-in", 800)],
+    [
+        ("sweep-v3", 500),
+        ("sweep-v3-shared/appended", 500),
+        ("sweep-v3-shared/taken-in", 800),
+        ("sweep-v5", 500),
+    ],
 )
 def test_a_sweep_goes_on_with_each_shot_counted_once(tmp_path: Path, name: str, own_shots: int) -> None:
     out = Path(shutil.copytree(STORED / name, tmp_path / "out"))
@@ -47,7 +52,15 @@ def test_a_sweep_goes_on_with_each_shot_counted_once(tmp_path: Path, name: str, 
 
 
 @pytest.mark.parametrize(
-    "name", ["sweep-v3", "sweep-v3-shared/appended", "sweep-v3-shared/taken-in", "sweep-v3-fetched/finished"]
+    "name",
+    [
+        "sweep-v3",
+        "sweep-v3-shared/appended",
+        "sweep-v3-shared/taken-in",
+        "sweep-v3-fetched/finished",
+        "sweep-v5",
+        "sweep-v5-fetched/finished",
+    ],
 )
 def test_the_analysis_counts_what_sinter_does(tmp_path: Path, name: str) -> None:
     out = Path(shutil.copytree(STORED / name, tmp_path / "out"))

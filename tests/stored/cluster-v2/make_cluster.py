@@ -1,7 +1,7 @@
 """Writes cluster-vN, a release's stopped cluster with what its streams and jobs mean, and sweep-vN.
 
-Run it with that release's Python and `seamgrid` program, and give it N: 2 for f6cc9c6, or 3 for 843e18f.
-Only the latter's fetches, in sweep-v3-fetched, were kept.
+Run it with that release's Python and `seamgrid` program, and give it the release's number, N.
+Only some releases' sweeps and fetches were kept.
 """
 
 import json
