@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/log.h"
 #include "base/process.h"
 
 namespace seamgrid {
@@ -87,7 +87,7 @@ const std::array<std::function<void()>, 3> kCrashes{
     [] { invariant_broken("all is well", "here", 1); },
     [] { throw Error("all is well no more"); },
     [] {
-      spdlog::error("all is well so far");
+      log_error("all is well so far");
       std::abort();
     },
 };
@@ -100,7 +100,7 @@ TEST(LogQueue, ACrashEndsThoughNobodyReads) {
 TEST(LogQueue, ACrashWritesItsLastLinesFirst) {
   for (const std::function<void()>& crash : kCrashes) {
     const StalledProcess process([&] {
-      for (int line = 0; line < 500; ++line) spdlog::info("earlier");
+      for (int line = 0; line < 500; ++line) log_info("earlier");
       crash();
     });
     EXPECT_NE(process.read_all().find("all is well"), std::string::npos);

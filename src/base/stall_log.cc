@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/log.h"
 #include "base/thread_cpu_time.h"
 
 namespace seamgrid {
@@ -54,10 +54,10 @@ void StallLog::finish(const char* work) {
   }
   std::array<char, 16> thread{};
   pthread_getname_np(pthread_self(), thread.data(), thread.size());
-  spdlog::info("stall: {} of {} took {:.1f} ms{}; ran {:.1f}, waited {:.1f} for a core, {} faults, {} sleeps",
-               work, thread.data(), ms(end - due_), steps, ms(before_.ran - before.ran),
-               ms(before_.waited - before.waited), before_.faults - before.faults,
-               before_.sleeps - before.sleeps);
+  log_info("stall: {} of {} took {:.1f} ms{}; ran {:.1f}, waited {:.1f} for a core, {} faults, {} sleeps",
+           work, thread.data(), ms(end - due_), steps, ms(before_.ran - before.ran),
+           ms(before_.waited - before.waited), before_.faults - before.faults,
+           before_.sleeps - before.sleeps);
 }
 
 }  // namespace seamgrid

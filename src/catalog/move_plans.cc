@@ -1,10 +1,9 @@
 #include "catalog/move_plans.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace seamgrid {
 
@@ -75,7 +74,7 @@ std::map<NodeId, std::string> racks_to_tell(const ClusterFile& file, NodeId self
     if (known->second.rack.empty()) {
       racks[listed.id] = listed.rack;
     } else if (listed.id == self && known->second.rack != listed.rack) {
-      spdlog::warn(
+      log_warning(
           "this node stays in rack {}, though its cluster file says {}; `machine add --rack` changes it",
           known->second.rack, listed.rack);
     }

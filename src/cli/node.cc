@@ -1,4 +1,3 @@
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -6,6 +5,7 @@
 #include <asio/signal_set.hpp>
 #include <csignal>
 
+#include "base/log.h"
 #include "base/parallel.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
@@ -55,8 +55,8 @@ bool run_node(NodeOptions options, const LocalMachineOptions& local) {
   });
   LocalMachine machine(loop, options, local);
   const Node node(machine, options);
-  spdlog::info("node {} serves at {} with {} units", options.id,
-               to_string(options.cluster.node(options.id).address()), local.pool.units);
+  log_info("node {} serves at {} with {} units", options.id,
+           to_string(options.cluster.node(options.id).address()), local.pool.units);
   try {
     loop.run();
   } catch (const RestartNeeded&) {
@@ -80,8 +80,8 @@ int serve(Arguments& arguments) {
   arguments.machine.on_socket_thread = share_warm_heap;
   arguments.machine.make_jobs = std::bind_front(make_local_job_host, options.cluster, options.id,
                                                 arguments.machine.data_dir, arguments.machine.pool.units + 1);
-  while (!run_node(options, arguments.machine)) spdlog::info("node {} starts again", options.id);
-  spdlog::info("node {} stops", options.id);
+  while (!run_node(options, arguments.machine)) log_info("node {} starts again", options.id);
+  log_info("node {} stops", options.id);
   return 0;
 }
 

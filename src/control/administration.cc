@@ -1,13 +1,13 @@
 #include "control/administration.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/file_lock.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "control/certificate_facts.h"
 #include "control/certificates.h"
@@ -231,13 +231,13 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
     registered = change(rack_of_machine(arriving, registered));
   try {
     record_members(registered);
-    spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
+    log_info("node {} is in {}; start it with that file", member.id, path_.string());
     wait_to_catch_up(member.id);
   } catch (const std::exception&) {
     if (before.members.contains(member.id) && !before.has_never_come(member.id)) throw;
     // It would count towards every majority. It holds no streams yet.
     const Catalog restored = change(RemoveNode{member.id});
-    spdlog::warn("node {} was taken out of the cluster again", member.id);
+    log_warning("node {} was taken out of the cluster again", member.id);
     if (read_cluster_file(path_).members().contains(member.id)) record_members(restored);
     throw;
   }
@@ -330,12 +330,12 @@ void Administration::see_off(NodeId id) const {
   if (cluster_.credentials.empty()) return;
   const std::set<std::string> serials = serials_of_node(id, change(NoChange{}));
   if (serials.empty()) {
-    spdlog::warn("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
-                 id, CredentialFiles{cluster_.credentials}.node(id).string());
+    log_warning("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
+                id, CredentialFiles{cluster_.credentials}.node(id).string());
   }
   for (const std::string& serial : serials) {
     if (change(RemoveNode{.id = id, .certificate = serial}).revokes(serial)) continue;
-    spdlog::warn(
+    log_warning(
         "node {0}'s certificate isn't revoked; run `machine remove {0}` again once all nodes are upgraded",
         id);
   }
@@ -354,7 +354,7 @@ void Administration::wait_to_leave_etcd(NodeId id) const {
 }
 
 void Administration::wait_for(std::string_view what, const std::function<bool()>& done) const {
-  spdlog::info("waiting for {}", what);
+  log_info("waiting for {}", what);
   for (const Time deadline = Clock::now() + timeout; !done(); std::this_thread::sleep_for(200ms)) {
     if (Clock::now() > deadline) {
       throw Error("waited {} s for {}; run the same command again to carry on", to_seconds(timeout), what);

@@ -1,7 +1,6 @@
 #include "control/catalog_follower.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "catalog/history.h"
 #include "catalog/record.h"
 
@@ -72,7 +71,7 @@ Duration CatalogFollower::step() {
     fail_overdue(error.what());
   } catch (const std::exception& error) {
     if (std::exchange(last_complaint_, error.what()) != error.what()) {
-      spdlog::error("can't follow the catalog through node {}: {}", endpoint->id, error.what());
+      log_error("can't follow the catalog through node {}: {}", endpoint->id, error.what());
     }
     if (dynamic_cast<const UnreadableFormat*>(&error) == nullptr) host_.on_damage(endpoint->id);
     fail_overdue(error.what());

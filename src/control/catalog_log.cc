@@ -1,14 +1,13 @@
 #include "control/catalog_log.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/printable.h"
 
 namespace seamgrid {
 namespace {
 
 void log_user(const User& before, const User& after) {
-  const auto say = [&](std::string_view what) { spdlog::info("user {} {}", printable(after.name), what); };
+  const auto say = [&](std::string_view what) { log_info("user {} {}", printable(after.name), what); };
   if (after.key_id != before.key_id) say(before.key_id.empty() ? "was added" : "has a new certificate");
   if (after.revoked && !before.revoked) say("was revoked");
   if (after.limits != before.limits) say("has new limits");
@@ -18,15 +17,15 @@ void log_members(const std::map<NodeId, Member>& before, const std::map<NodeId, 
   for (const auto& [id, member] : after) {
     const auto old = before.find(id);
     if (old == before.end()) {
-      spdlog::info("node {} was added at {}", id, to_string(member.address()));
+      log_info("node {} was added at {}", id, to_string(member.address()));
     } else if (old->second.draining != member.draining) {
-      spdlog::info("node {} {}", id, member.draining ? "is draining" : "takes streams");
+      log_info("node {} {}", id, member.draining ? "is draining" : "takes streams");
     } else if (old->second.rack != member.rack) {
-      spdlog::info("node {} is in rack {}", id, printable(member.rack));
+      log_info("node {} is in rack {}", id, printable(member.rack));
     }
   }
   for (const auto& [id, member] : before) {
-    if (!after.contains(id)) spdlog::info("node {} at {} was removed", id, to_string(member.address()));
+    if (!after.contains(id)) log_info("node {} at {} was removed", id, to_string(member.address()));
   }
 }
 
@@ -39,17 +38,17 @@ void log_changes(const Catalog& before, const Catalog& after) {
     log_user(before.users.contains(name) ? before.users.at(name) : User{}, user);
   }
   if (after.version != before.version) {
-    spdlog::info("every node runs the new program, so the cluster is at version {}",
-                 static_cast<int>(after.version));
+    log_info("every node runs the new program, so the cluster is at version {}",
+             static_cast<int>(after.version));
   }
 }
 
 void log_peers(const std::set<NodeId>& were_down, const std::set<NodeId>& down) {
   for (const NodeId id : down) {
-    if (!were_down.contains(id)) spdlog::warn("node {} can't be reached", id);
+    if (!were_down.contains(id)) log_warning("node {} can't be reached", id);
   }
   for (const NodeId id : were_down) {
-    if (!down.contains(id)) spdlog::info("node {} is no longer missing", id);
+    if (!down.contains(id)) log_info("node {} is no longer missing", id);
   }
 }
 

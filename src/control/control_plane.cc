@@ -1,8 +1,7 @@
 #include "control/control_plane.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "catalog/history.h"
 #include "catalog/plans.h"
 #include "catalog/recovery.h"
@@ -360,8 +359,8 @@ class ControlPlane::State {
 
   void keep_aside() {
     if (!replaced_) return;
-    spdlog::warn("catalog: taking the cluster's in place of this node's, which is kept in {}",
-                 directory_.keep_aside(*replaced_).string());
+    log_warning("catalog: taking the cluster's in place of this node's, which is kept in {}",
+                directory_.keep_aside(*replaced_).string());
     replaced_.reset();
   }
 
@@ -385,7 +384,7 @@ class ControlPlane::State {
       saved_revision_ = revision;
       return std::clamp<Duration>(kRestsPerEffort * effort, 200ms, 2s);
     } catch (const Error& error) {
-      spdlog::warn("{}", error.what());
+      log_warning("{}", error.what());
       unsaved_ = true;
       return 10s;
     }

@@ -1,7 +1,6 @@
 #include "control/control_service.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/printable.h"
 #include "control/credentials.h"
 #include "control/own_place.h"
@@ -167,8 +166,8 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
       if (caller.role == Caller::Role::kUser) break;
       const StreamRecord& stream = visible.streams.at(id);
       if (stream.job_run != 0 && caller.role == Caller::Role::kNode) continue;  // The job has ended.
-      spdlog::info("the administrator deletes stream {} of {}, with {} rounds", printable(stream.name),
-                   printable(stream.user), rounds);
+      log_info("the administrator deletes stream {} of {}, with {} rounds", printable(stream.name),
+               printable(stream.user), rounds);
     }
   }
   // In an outage each of these holds a thread for seconds, and the nodes need some to end the outage.

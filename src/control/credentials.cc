@@ -1,7 +1,6 @@
 #include "control/credentials.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <asio/ssl.hpp>
@@ -13,6 +12,7 @@
 #include "base/fork_guard.h"
 #include "base/guarded.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "base/printable.h"
 #include "control/certificate_facts.h"
 #include "control/refusals_version.h"
@@ -142,7 +142,7 @@ void log_refusal(const std::string& peer_name, std::string_view reason) {
   static std::set<std::string> logged;
   const std::lock_guard lock(mutex);
   if (logged.size() < kMostNames && logged.insert(peer_name).second) {
-    spdlog::warn("refused {:?}: {}", peer_name.substr(0, 100), printable(reason));
+    log_warning("refused {:?}: {}", peer_name.substr(0, 100), printable(reason));
   }
 }
 

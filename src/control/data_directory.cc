@@ -1,7 +1,6 @@
 #include "control/data_directory.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/random.h"
 #include "catalog/first_release.h"
 #include "catalog/record.h"
@@ -26,7 +25,7 @@ std::optional<SavedCatalog> read_saved(const Files& files) {
   } catch (const UnreadableFormat& error) {
     throw Error("{}: {}", path.string(), error.what());
   } catch (const Error& error) {
-    spdlog::warn("{} is damaged ({}); fetching the catalog afresh", path.string(), error.what());
+    log_warning("{} is damaged ({}); fetching the catalog afresh", path.string(), error.what());
     return std::nullopt;
   }
 }
@@ -96,7 +95,7 @@ uint64_t DataDirectory::load_journal_stamp() const {
   try {
     return read_record<uint64_t>(text_of(files_->read(kJournalStampFile).view()));
   } catch (const Error& error) {
-    spdlog::warn("{} is damaged ({})", (files_->path() / kJournalStampFile).string(), error.what());
+    log_warning("{} is damaged ({})", (files_->path() / kJournalStampFile).string(), error.what());
     return 0;
   }
 }

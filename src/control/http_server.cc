@@ -1,7 +1,5 @@
 #include "control/http_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <asio.hpp>
 #include <asio/ssl.hpp>
@@ -9,6 +7,7 @@
 #include <list>
 #include <thread>
 
+#include "base/log.h"
 #include "control/refusals_version.h"
 #include "net/peer_name.h"
 
@@ -101,7 +100,7 @@ class HttpServer::State {
   void add_worker() try {
     workers_.threads.emplace_back([this] { workers_.queue.run(); });
   } catch (const std::system_error& error) {
-    spdlog::debug("a request waits for a thread: {}", error.what());
+    log_debug("a request waits for a thread: {}", error.what());
   }
 
   void accept() {

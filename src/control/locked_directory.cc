@@ -1,13 +1,13 @@
 #include "control/locked_directory.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <thread>
 
 #include "base/error.h"
 #include "base/file_lock.h"
+#include "base/log.h"
 #include "control/free_ports.h"
 
 namespace seamgrid {
@@ -68,8 +68,8 @@ void LockedDirectory::set_foreign_data_aside(const Path& node) const {
   for (const Path& changed : {aside / "control", aside, node, control}) sync_directory(changed);
   fs::remove(control / kForeignMark);
   sync_directory(control);
-  spdlog::warn("this directory held the data of another cluster of the same name; that is now in {}",
-               (path() / name).string());
+  log_warning("this directory held the data of another cluster of the same name; that is now in {}",
+              (path() / name).string());
 }
 
 }  // namespace seamgrid

@@ -1,11 +1,11 @@
 #include "control/own_place.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 #include <ranges>
 #include <thread>
 
+#include "base/log.h"
 #include "control/control_client.h"
 #include "control/credentials.h"
 #include "control/etcd/etcd.h"
@@ -114,7 +114,7 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
     return own.members.contains(each.id) && !is_listed_elsewhere(each, own.members);
   };
   if (cluster.excludes(own.identity)) {
-    spdlog::error(
+    log_error(
         "this directory is of the cluster with id {:016x}, but the cluster file has {:016x}, so the node "
         "serves "
         "nothing until most of the file's nodes do. It then sets the data aside. If the file is wrong, "
@@ -140,14 +140,14 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
     } else {
       return;
     }
-    spdlog::error(
+    log_error(
         "{}, so the node serves nothing unless the file's other nodes know better. A backup needs its old "
         "addresses. If the file is old, restart the node with the present one",
         cause);
   } else {
     // A catalog has no address for a machine that has left, or has yet to come.
     if (!is_member && std::ranges::any_of(cluster.nodes, is_in_place)) return;
-    spdlog::error(
+    log_error(
         "this directory is that of node {} {}, not at {}, so the node serves nothing unless the cluster "
         "file's other nodes know better. A backup needs its old addresses. To move one node, use `seamgrid "
         "machine replace`",

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <link.h>
-#include <spdlog/spdlog.h>
 #include <sys/fsuid.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -14,6 +13,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/memory_file.h"
 #include "control/credentials.h"
 #include "control/local_access.h"
@@ -143,7 +143,7 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   const auto stay_root = [&](std::string_view what, std::string_view cure) {
     const std::string reason = fmt::format("user {} can't {}", account.user, what);
     if (const char* const allowed = std::getenv(kStayRoot); allowed != nullptr && allowed == "1"sv)
-      return spdlog::warn("running as root, since {}", reason);
+      return log_warning("running as root, since {}", reason);
     throw Error("a node doesn't run as root, and {}. {}, or start it as another user. {}=1 lets it stay root",
                 reason, cure, kStayRoot);
   };

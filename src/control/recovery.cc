@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "base/log.h"
 #include "catalog/history.h"
 #include "control/credentials.h"
 #include "control/disk_room.h"
@@ -600,7 +600,7 @@ bool Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubt
   if (report.rebuilt) rebuild_catalog(report);
   Resumption outcome = resume_streams(report, on_doubts, /*may_give_up=*/report.rebuilt.has_value());
   if (outcome == Resumption::kMissedMove) {
-    spdlog::info("a journal has moves that its node's copy lacked, so the catalog is rebuilt once more");
+    log_info("a journal has moves that its node's copy lacked, so the catalog is rebuilt once more");
     ClusterStatus now = status();
     report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now), gone_);
     rebuild_catalog(report);

@@ -1,12 +1,12 @@
 #include "control/revocation.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
 #include <thread>
 
+#include "base/log.h"
 #include "control/credentials.h"
 
 namespace seamgrid {
@@ -29,8 +29,8 @@ std::vector<NodeId> nodes_yet_to_hear(const ControlClient& client, const Catalog
 
 void warn_of_nodes_yet_to_hear(const ControlClient& client, const Catalog& catalog) {
   if (const std::vector<NodeId> unheard = nodes_yet_to_hear(client, catalog); !unheard.empty()) {
-    spdlog::warn("node {} hasn't heard; if it runs, the old certificate works there until it has",
-                 fmt::join(unheard, ", "));
+    log_warning("node {} hasn't heard; if it runs, the old certificate works there until it has",
+                fmt::join(unheard, ", "));
   }
 }
 

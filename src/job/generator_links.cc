@@ -1,7 +1,6 @@
 #include "job/generator_links.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "protocol/frames.h"
 
 namespace seamgrid {
@@ -73,7 +72,7 @@ void GeneratorLinks::deliver(uint8_t topic, NodeId from, const Blob& mail) try {
   if (topic < topics_.size() && topics_[topic].handlers.on_mail)
     topics_[topic].handlers.on_mail(from, mail.view());
 } catch (const Error& error) {
-  spdlog::warn("dropping mail from node {}: {}", from, error.what());
+  log_warning("dropping mail from node {}: {}", from, error.what());
 }
 
 void GeneratorLinks::set_up(NodeId node, bool is_up) {

@@ -1,10 +1,10 @@
 #include "job/job_client.h"
 
 #include <fmt/chrono.h>
-#include <spdlog/spdlog.h>
 
 #include <cmath>
 
+#include "base/log.h"
 #include "control/status_json.h"
 #include "job/files/job_failures.h"
 #include "job/files/job_files.h"
@@ -183,7 +183,7 @@ JobRecord JobClient::wait(const std::string& id, const OnProgress& on_progress) 
       // The next turn asks another node. This one may only have yet to hear of the user.
     }
     if (job.current().cancelling && ++turns_cancelling == kTurnsToCancel) {
-      spdlog::warn(
+      log_warning(
           "job {} stops once a majority of each of its streams' replicas has given its counts. `seamgrid "
           "status` shows which nodes are away; if they are gone for good, delete their streams",
           id);
@@ -251,7 +251,7 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   // Only now, since the file may be from a later fetch, and have rows of all these runs.
   out.write_stats(tallies, OutDirectory::Rows::kMerge);
   if (had_more) {
-    spdlog::warn(
+    log_warning(
         "an earlier fetch had more shots of some points than job {} has now, and {} keeps them. Fetch into "
         "another directory for the job's own counts",
         id, (path / "stats.csv").string());

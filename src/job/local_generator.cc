@@ -1,7 +1,6 @@
 #include "job/local_generator.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "control/credentials.h"
 #include "job/generator.h"
 #include "job/lead/policy.h"
@@ -139,7 +138,7 @@ void run_generator(const Path& setup_file) {
   const auto setup = unpack<GeneratorSetup>(read_file(setup_file));
   LocalGeneratorMachine machine(setup);
   const JobGenerator generator(setup, machine);
-  spdlog::info("the generator starts");
+  log_info("the generator starts");
   machine.run();
 }
 

@@ -1,9 +1,8 @@
 #include "job/range_workers.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 
+#include "base/log.h"
 #include "base/thread_rank.h"
 #include "job/policy.h"
 #include "sweep/check/reference_sampler.h"
@@ -113,12 +112,12 @@ void RangeWorkers::work(const std::stop_token& stop) {
     } catch (const Error& error) {
       result.count.failure = error.what();
     } catch (const std::exception& error) {
-      spdlog::warn("a range is left for another machine: {}",
-                   error.what());  // A result with no shots is ignored.
+      log_warning("a range is left for another machine: {}",
+                  error.what());  // A result with no shots is ignored.
     }
     if (result.count.effort.wrong != 0) {
-      spdlog::error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,
-                    work.lease.shots, work.lease.first, work.lease.point);
+      log_error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,
+                work.lease.shots, work.lease.first, work.lease.point);
     }
     lock.lock();
     if (may_compare) is_comparing_ = false;

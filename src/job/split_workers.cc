@@ -1,7 +1,6 @@
 #include "job/split_workers.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/thread_rank.h"
 #include "job/policy.h"
 #include "sweep/check/reference_sampler.h"
@@ -41,7 +40,7 @@ void SplitWorkers::add(const LeasedWork& work) {
       threads_.emplace_back([this, &user](const std::stop_token& stop) { this->work(user, stop); });
   } catch (const std::system_error& error) {
     if (user.threads == 0)
-      return spdlog::debug("a run of splitting is left for another machine: {}", error.what());
+      return log_debug("a run of splitting is left for another machine: {}", error.what());
   }
   const auto sibling = tasks_.lower_bound({lease.run, lease.point, 0});
   const bool has_sibling = sibling != tasks_.upper_bound({lease.run, lease.point, UINT64_MAX});
@@ -112,7 +111,7 @@ std::optional<RangeResult> SplitWorkers::run(User& user, const Task& task, const
 } catch (const Error& error) {
   return RangeResult{task.lease, {.failure = error.what()}};
 } catch (const std::exception& error) {
-  spdlog::warn("a run of splitting is left for another machine: {}", error.what());
+  log_warning("a run of splitting is left for another machine: {}", error.what());
   return std::nullopt;
 }
 

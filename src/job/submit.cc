@@ -1,7 +1,6 @@
 #include "job/submit.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/random.h"
 #include "catalog/job_plans.h"
 #include "catalog/known_rules.h"
@@ -163,7 +162,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   }
   status.say(describe(workload, paths, "on the cluster's free cores"));
   if (run.cores > cores)
-    spdlog::warn(
+    log_warning(
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 

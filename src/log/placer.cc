@@ -1,8 +1,7 @@
 #include "log/placer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 
 namespace seamgrid::roundlog {
 
@@ -97,7 +96,7 @@ void Placer::place_copy(Replica& replica, const Placement& placement) {
     // A catalog that only lags never has a recovery between its record and the journal's.
     if (votes.placement.version > cluster_.recovered_until || votes.missed_by >= cluster_.recovered_until)
       return;
-    spdlog::error("the catalog lacks a move of stream {}, which waits for `seamgrid recover`", replica.id);
+    log_error("the catalog lacks a move of stream {}, which waits for `seamgrid recover`", replica.id);
     votes.missed_by = cluster_.recovered_until;
     return store_.save_state(replica);
   }
@@ -122,7 +121,7 @@ bool Placer::take_token(Replica& replica, Token token) {
 
 void Placer::adopt(StreamId stream, const Placement& placement, Standing standing) {
   if (const Replica* displaced = store_.find(stream)) {
-    spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
+    log_warning("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
     store_.give_up(*displaced);
     remove(stream);
     standing = Standing::kLost;

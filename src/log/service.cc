@@ -1,8 +1,7 @@
 #include "log/service.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "base/pack.h"
 #include "log/health.h"
 #include "log/placer.h"
@@ -77,7 +76,7 @@ class Service::State {
       store.save_node();
     }
     if (is_at_home() && peers.journal_went_back() && !std::exchange(has_distrusted_journal, true)) {
-      spdlog::warn("the journal is older than the rest of this node's directory; it won't vote from it");
+      log_warning("the journal is older than the rest of this node's directory; it won't vote from it");
       store.distrust();
     }
     if (is_at_home()) {
@@ -99,7 +98,7 @@ class Service::State {
   void accept_losses(const FormerHolders& former_holders) {
     for (const StreamId stream : left_out.streams()) {
       if (!left_out.is_given_up(stream)) continue;
-      spdlog::warn("stream {} has gone on without the rounds that this node kept of it", stream);
+      log_warning("stream {} has gone on without the rounds that this node kept of it", stream);
       store.keep_copy();
       placer.remove(stream);
     }
@@ -546,7 +545,7 @@ void Service::note_saved_catalog(uint64_t revision) {
   if (!state_->is_at_home() || revision == 0) return;
   NodeRecord& node = state_->store.node();  // The next stamp saves it.
   if (revision < std::exchange(node.saved_catalog, revision) && !std::exchange(node.known_old, true))
-    spdlog::warn("the catalog's files are older than the journal; this node's etcd won't vote from them");
+    log_warning("the catalog's files are older than the journal; this node's etcd won't vote from them");
 }
 
 uint64_t Service::stamp_to_note() const { return state_->peers.stamp_to_note(); }

@@ -1,12 +1,11 @@
 #include "net/framing.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 #include <cstring>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "net/connection.h"
 
 namespace seamgrid {
@@ -73,8 +72,7 @@ size_t finish_frame(Bytes& out, size_t offset, std::vector<SharedBlob>& shared, 
   }
   const uint32_t length = std::min(size, kMaxFrameBytes + 1);
   if (size > kMaxFrameBytes) {
-    spdlog::error("a message of {} bytes is over the limit of {}, so its connection ends", size,
-                  kMaxFrameBytes);
+    log_error("a message of {} bytes is over the limit of {}, so its connection ends", size, kMaxFrameBytes);
     out.resize(offset + sizeof length);
     shared.erase(shared.begin() + shared_before, shared.end());
     size = 0;

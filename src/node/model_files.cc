@@ -1,11 +1,10 @@
 #include "node/model_files.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "model/stored_form.h"
 
 namespace seamgrid {
@@ -47,7 +46,7 @@ void ModelFiles::save(const std::string& id, const Model& model) {
 }
 
 void ModelFiles::restore(const std::string& id, const Model& model) {
-  spdlog::warn("the file of model {} is gone or damaged; saving it again", id);
+  log_warning("the file of model {} is gone or damaged; saving it again", id);
   files_->make_directory();
   save(id, model);
 }
@@ -60,7 +59,7 @@ std::optional<Model> ModelFiles::load(const std::string& id) {
     note_damage(id, false);
     return model;
   } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", (files_->path() / id).string(), error.what());
+    log_warning("ignoring {}: {}", (files_->path() / id).string(), error.what());
     note_damage(id, true);
     return std::nullopt;
   }

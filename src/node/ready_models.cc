@@ -1,8 +1,7 @@
 #include "node/ready_models.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "pool/pool_model.h"
 #include "rounds/window_size.h"
 
@@ -100,7 +99,7 @@ std::optional<ReadyModels::Result> ReadyModels::make_ready(const std::string& id
     if (!model) return std::nullopt;
     return Result{std::make_shared<const ReadyModel>(with_window_size(pool_.prepare(*model))), {}};
   } catch (const std::exception& error) {
-    spdlog::error("can't make model {} ready: {}", id, error.what());
+    log_error("can't make model {} ready: {}", id, error.what());
     return Result{};
   }
 }
@@ -155,7 +154,7 @@ void ReadyModels::clean(std::set<std::string> needed_on_disk, bool removes_other
       if (!lost.empty()) loop_.post(std::bind_front(on_lost, std::move(lost)));
       if (removes_others) files_.remove_unused(needed, now - kKeepUnused);
     } catch (const std::exception& error) {
-      spdlog::warn("can't look after the models' files: {}", error.what());
+      log_warning("can't look after the models' files: {}", error.what());
     }
   });
 }

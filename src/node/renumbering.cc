@@ -1,6 +1,6 @@
 #include "node/renumbering.h"
 
-#include <spdlog/spdlog.h>
+#include "base/log.h"
 
 namespace seamgrid {
 
@@ -12,7 +12,7 @@ void make_way_for(const StreamRecord& stream, roundlog::Service& log) {
   // No recovery could name one without a label, so the log gives that up.
   if (token == 0 || token == stream.token || log.label(stream.id).size() == 0 || log.placement_version(aside))
     return;
-  spdlog::warn("the journal's stream {} is another history's, and waits for `seamgrid recover`", stream.id);
+  log_warning("the journal's stream {} is another history's, and waits for `seamgrid recover`", stream.id);
   log.renumber(stream.id, aside);
 }
 

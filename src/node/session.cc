@@ -1,7 +1,6 @@
 #include "node/session.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/prefetch.h"
 #include "control/credentials.h"
 #include "control/own_place.h"
@@ -85,7 +84,7 @@ void Session::guarded(const Step& step) {
 }
 
 void Session::reject(const std::string& reason) {
-  spdlog::debug("rejected a connection: {}", reason);
+  log_debug("rejected a connection: {}", reason);
   if (!closed()) channel_.connection()->skip_frames_over(kLongestHello);
   std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;

@@ -1,7 +1,6 @@
 #include "node/subscription.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "protocol/placement.h"
 #include "protocol/readiness.h"
 
@@ -145,7 +144,7 @@ void Subscription::feed() {
                                 .grid = grid_,
                                 .on_crash =
                                     [this](const std::string& reason) {
-                                      spdlog::error("stream {}: {}", stream_->record.id, reason);
+                                      log_error("stream {}: {}", stream_->record.id, reason);
                                       on_fault({.reason = reason, .cannot_decode = true});
                                     },
                                 .on_room = [this] { pump(); }};

@@ -1,6 +1,6 @@
-#include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "client/client.h"
 #include "client/process_local.h"
@@ -30,7 +30,7 @@ class OwnStream final : public StreamEngine {
     try {
       if (client_.reaches_cluster()) client_.delete_stream(name_, kDeleteTimeout);
     } catch (const std::exception& error) {
-      spdlog::debug("stream {} is left on the cluster: {}", name_.name, error.what());
+      log_debug("stream {} is left on the cluster: {}", name_.name, error.what());
     }
   }
 
@@ -91,7 +91,7 @@ class ClusterEngine final : public Engine {
       try {
         stream = std::make_shared<OwnStream>(model_, options_);
       } catch (const StreamDeleted& error) {
-        spdlog::debug("{}, so another is opened", error.what());
+        log_debug("{}, so another is opened", error.what());
       }
     }
     batch_size_ = stream->batch_size();

@@ -1,9 +1,9 @@
 #include "offline/file_decoder.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "model/compile.h"
 #include "offline/detector_pairs.h"
 #include "rounds/samples/splitter.h"
@@ -22,7 +22,7 @@ Model model_of(const FileOptions& options) {
   const Model own = compile_model_file(options.dem);
   Model model = with_chosen_windows(own, options.windows);
   if (const auto doubt = doubt_about_windows(own, model.windowing(), model.source_length()))
-    spdlog::warn("{}", *doubt);
+    log_warning("{}", *doubt);
   return model;
 }
 

@@ -1,11 +1,11 @@
 #include "pool/supervisor.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -57,9 +57,9 @@ Duration Supervisor::still_for(uint32_t unit, Time now) {
 void Supervisor::on_exit(uint32_t unit, int status) {
   const std::unique_ptr<UnitProcess> process = std::move(units_[unit].process);
   ended_cpu_seconds_ += process->cpu_seconds();
-  spdlog::warn("unit {} (pid {}) ended with {} {}; restarting it", unit, process->pid(),
-               WIFSIGNALED(status) ? "signal" : "status",
-               WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+  log_warning("unit {} (pid {}) ended with {} {}; restarting it", unit, process->pid(),
+              WIFSIGNALED(status) ? "signal" : "status",
+              WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
   handlers_.on_death(unit, is_crash(status) ? Mishap::kCrashed : Mishap::kKilled);
   if (is_crash(status)) {
     crashes_in_a_row_++;
@@ -78,7 +78,7 @@ void Supervisor::restart_soon(uint32_t unit) {
       start(unit);
       restarts_++;
     } catch (const Error& error) {
-      spdlog::error("{}", error.what());
+      log_error("{}", error.what());
       units_[unit].failed_to_start = true;
       restart_soon(unit);
     }

@@ -1,8 +1,8 @@
 #include "sim/ends.testing.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
+#include "base/log.h"
 #include "control/job_messages.h"
 #include "sweep/check/tally.h"
 
@@ -32,7 +32,7 @@ Producer::Producer(World& world, ClientCore& core, Stream& stream, const StreamR
       core_(core, record, [this] { on_change(); }) {
   stream.producers++;
   stream.checker.on_record(record);
-  spdlog::info("{} is stream {}, on {}", record.name, record.id, fmt::join(record.replicas, " "));
+  log_info("{} is stream {}, on {}", record.name, record.id, fmt::join(record.replicas, " "));
 }
 
 bool Producer::is_fenced() const {
@@ -47,7 +47,7 @@ void Producer::on_change() {
   stream_.refused_rounds += status.refused - std::exchange(refused_, status.refused);
   if (std::exchange(seals_, status.seals) != status.seals || !end_) {
     const Position found = status.last ? status.last->end() : Position();
-    spdlog::info("{} goes on from round {}", checker.name(), found.round);
+    log_info("{} goes on from round {}", checker.name(), found.round);
     checker.on_producer_open(found, acknowledged_);
     end_ = acknowledged_ = found;
     is_sealing_ = false;
@@ -144,7 +144,7 @@ void Consumer::on_corrections(const CorrectionBatch& batch) {
     const Round depends_until = std::min(next_->round + first.window.end - first.begin, batch.depends_until);
     stream_.lags.push_back(world_.now() - stream_.due(depends_until));
     if (stream_.lags.back() > 50ms)
-      spdlog::info("{} is {} ms late at round {}", checker.name(), stream_.lags.back() / 1ms, next_->round);
+      log_info("{} is {} ms late at round {}", checker.name(), stream_.lags.back() / 1ms, next_->round);
   }
   if (batch.failed) world_.count("failure record");
   checker.on_corrections(*next_, batch, chain_);

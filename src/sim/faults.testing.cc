@@ -1,7 +1,6 @@
 #include "sim/faults.testing.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "control/etcd/membership_rules.h"
 #include "sim/grey.testing.h"
 
@@ -25,9 +24,8 @@ Server& Faults::any_server() {
 }
 
 void Faults::note(std::string_view what, HostId host) {
-  spdlog::info("the next fault is on {}", host < kFirstClient
-                                              ? fmt::format("node {}", host)
-                                              : fmt::format("client {}", host - kFirstClient));
+  log_info("the next fault is on {}", host < kFirstClient ? fmt::format("node {}", host)
+                                                          : fmt::format("client {}", host - kFirstClient));
   world_.count(what);
 }
 
@@ -46,7 +44,7 @@ void Faults::allow_data_loss() {
 void Faults::strike() {
   const Duration span = world_.between(1ms, world_.chance(0.4) ? 200ms : world_.chance(0.8) ? 2s : 6s);
   calm_at_ = std::max(calm_at_, world_.now() + span);
-  spdlog::info("a fault for {:.4f} s", to_seconds(span));
+  log_info("a fault for {:.4f} s", to_seconds(span));
   const uint64_t kind = world_.below(23);
   if (kind < 5) {
     strike_process(any_server(), span);
@@ -126,7 +124,7 @@ void Faults::strike_network(Server& server, Duration span) {
 void Faults::cut_link(HostId one, HostId other, Duration span) {
   note(span == kForGood ? "link cut for good" : "link cut", one);
   const uint64_t ways = 1 + world_.below(3);
-  spdlog::info("to host {}, ways {}", other, ways);
+  log_info("to host {}, ways {}", other, ways);
   cluster_.hold(span, cluster_.wires.cut([=](HostId from, HostId to) {
     return ((ways & 1) != 0 && from == one && to == other) || ((ways & 2) != 0 && from == other && to == one);
   }));

@@ -1,7 +1,5 @@
 #include "sim/machine.testing.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 

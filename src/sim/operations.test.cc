@@ -2,11 +2,11 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "base/log.h"
 #include "base/setting.testing.h"
 #include "control/promise.h"
 #include "sim/audit.testing.h"
@@ -205,7 +205,7 @@ class OperatorsStory : public Scene {
       away.insert(node);
       if (!has_majority(moving.replicas, away) || !has_majority(voters, away)) away.erase(node);
     }
-    spdlog::info("nodes {} fail as stream {} moves to {}", away, id, moving.moving_to);
+    log_info("nodes {} fail as stream {} moves to {}", away, id, moving.moving_to);
     for (const NodeId node : away) {
       Server& server = cluster.server(node);
       world_.chance(0.4)
@@ -244,7 +244,7 @@ class OperatorsStory : public Scene {
     for (const NodeId id : shuffled(cluster.nodes())) {
       if (racks.size() < spare.streams) racks.insert(cluster.file.node(id).rack);
     }
-    spdlog::info("racks {} fail", racks);
+    log_info("racks {} fail", racks);
     world_.count("racks lost");
     for (const Member& node : cluster.file.nodes) {
       if (racks.contains(node.rack)) cluster.server(node.id).lose_power();
@@ -278,7 +278,7 @@ class OperatorsStory : public Scene {
           !std::ranges::all_of(catalog.streams | std::views::values, can_go_on))
         away.erase(id);
     }
-    spdlog::info("nodes {} won't return; the voters are {}", away, voters);
+    log_info("nodes {} won't return; the voters are {}", away, voters);
     world_.count("power loss from which some don't return");
     for (const NodeId id : away) cluster.server(id).lose_power();
     lose_all_power();

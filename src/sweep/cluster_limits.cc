@@ -1,10 +1,9 @@
 #include "sweep/cluster_limits.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cmath>
 
+#include "base/log.h"
 #include "control/administration.h"
 #include "rounds/window_size.h"
 
@@ -124,7 +123,7 @@ void check_cluster_limits(std::vector<PreparedEntry> entries, std::optional<doub
       }
     } catch (const Error& error) {
       if (std::ranges::any_of(status.nodes, [](const auto& node) { return node.second.refused; })) throw;
-      spdlog::warn("the cluster is unreachable, so only its file's limits are checked: {}", error.what());
+      log_warning("the cluster is unreachable, so only its file's limits are checked: {}", error.what());
     }
   }
   std::map<std::string, std::vector<const PreparedEntry*>> by_user;
@@ -156,7 +155,7 @@ void check_cluster_limits(std::vector<PreparedEntry> entries, std::optional<doub
     const size_t held = std::ranges::count_if(
         catalog.streams, [&user = user](const auto& stream) { return stream.second.user == user; });
     if (held + wanted > allowed)
-      spdlog::warn(
+      log_warning(
           "user {} may have {} streams and has {} now, so the workload's {} won't fit until some have gone",
           user, allowed, held, wanted);
   }

@@ -1,8 +1,7 @@
 #include "sweep/plan.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "base/parallel.h"
 #include "decode/kernel.h"
 #include "protocol/messages.h"
@@ -100,8 +99,8 @@ class Doubts {
     constexpr size_t kMostShown = 5;
     size_t shown = 0;
     for (const std::string& text : texts_) {
-      if (++shown > kMostShown) return spdlog::warn("and {} more like that", texts_.size() - kMostShown);
-      spdlog::warn("{}", text);
+      if (++shown > kMostShown) return log_warning("and {} more like that", texts_.size() - kMostShown);
+      log_warning("{}", text);
     }
   }
 

@@ -1,7 +1,6 @@
 #include "sweep/python.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/log.h"
 #include "base/process.h"
 
 namespace seamgrid {
@@ -68,7 +68,7 @@ std::string run_python(const std::string& module, const std::vector<std::string>
   std::istringstream lines(contents(complaints));
   for (std::string line; std::getline(lines, line);) {
     if (constexpr std::string_view kOurs = "warning: "; line.starts_with(kOurs))
-      spdlog::warn("{}", line.substr(kOurs.size()));
+      log_warning("{}", line.substr(kOurs.size()));
   }
   return printed;
 }

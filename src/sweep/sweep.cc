@@ -1,11 +1,11 @@
 #include "sweep/sweep.h"
 
 #include <fmt/chrono.h>
-#include <spdlog/spdlog.h>
 
 #include <random>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/parallel.h"
 #include "base/printable.h"
 #include "base/random.h"
@@ -78,7 +78,7 @@ void try_to_collect_leftovers(const StreamService& service, const RunIdentity& r
     collect_leftovers(service, run, recorder, ended);
     recorder.save();
   } catch (const std::exception& error) {
-    spdlog::warn("streams that are left on the cluster must wait for a later run: {}", error.what());
+    log_warning("streams that are left on the cluster must wait for a later run: {}", error.what());
   }
 }
 
@@ -96,7 +96,7 @@ void warn_of_other_clusters(const Tallies& tallies, const RunIdentity& own) {
     if (run.identity.cluster == own.cluster ||
         std::ranges::count(tallies.open_streams, tag, &OpenStream::run) == 0)
       continue;
-    spdlog::warn(
+    log_warning(
         "an earlier run may have left streams on the cluster {}; their user's next run there sees to them",
         run.identity.cluster);
   }
@@ -151,7 +151,7 @@ void plot_and_fit(const Path& out) {
     std::fputs(printable(run_python("seamgrid.analysis", {"--after_sweep", out})).c_str(), stdout);
     std::fflush(stdout);
   } catch (const Error& error) {
-    spdlog::warn("the results are saved, but not their plots and fits: {}", error.what());
+    log_warning("the results are saved, but not their plots and fits: {}", error.what());
   }
 }
 

@@ -1,11 +1,10 @@
 #include "sweep/sweep_cluster.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <regex>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/parallel.h"
 #include "client/full_loop.h"
 #include "control/administration.h"
@@ -54,7 +53,7 @@ SweepCluster::~SweepCluster() {
   try {
     disconnect();
   } catch (const std::exception& error) {
-    spdlog::warn("{}", error.what());
+    log_warning("{}", error.what());
   }
 }
 
@@ -111,8 +110,8 @@ void SweepCluster::watch(size_t answering, size_t nodes) {
   const Duration since = now - std::exchange(last_reached_, now);
   if (!reached || !reachable_) unreachable_ += since;
   if (std::exchange(reachable_, reached) == reached) return;
-  if (reached) return spdlog::info("the cluster answers again");
-  spdlog::warn(
+  if (reached) return log_info("the cluster answers again");
+  log_warning(
       "the cluster of {} is unreachable: {} of its {} nodes answer. Waiting for it; `seamgrid status` says "
       "more",
       cluster_file_.string(), answering, nodes);

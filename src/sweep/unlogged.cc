@@ -1,11 +1,10 @@
 #include "sweep/unlogged.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 #include <set>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "sweep/results/display.h"
 #include "sweep/splitting/fault_space.h"
 
@@ -213,7 +212,7 @@ size_t UnloggedCount::finish(StatusLine& status) {
       failure.clear();
     } catch (const std::exception& error) {
       if (std::exchange(failure, error.what()) != error.what())
-        spdlog::warn("the results can't be saved for now: {}", error.what());
+        log_warning("the results can't be saved for now: {}", error.what());
     }
   };
   const auto wait_for = [&](auto& run) {

@@ -1,7 +1,6 @@
 #include "control/etcd/process.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "control/certificates.h"
@@ -220,7 +220,7 @@ void EtcdProcess::set_aside() { rename_data(Path(data_).replace_extension("aside
 bool EtcdProcess::running() {
   if (pid_ != 0 && reap(WNOHANG)) {
     failure_ = started_without_room_ || lacks_room_for(log_) ? "no space left on device" : cause_in(log_);
-    spdlog::warn("etcd ended: {}", failure_);
+    log_warning("etcd ended: {}", failure_);
   }
   return pid_ != 0;
 }
@@ -248,7 +248,7 @@ void EtcdProcess::check_mark(uint64_t saved_revision) {
     return;  // New data has no mark, and nor has that of earlier releases.
   }
   if (data_is_behind_)
-    spdlog::warn("{} is older than the catalog's copy; etcd won't vote from it", data_.string());
+    log_warning("{} is older than the catalog's copy; etcd won't vote from it", data_.string());
 }
 
 double EtcdProcess::cpu_seconds() const {

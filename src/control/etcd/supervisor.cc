@@ -1,11 +1,10 @@
 #include "control/etcd/supervisor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "catalog/cells.h"
 #include "control/etcd/upkeep.h"
@@ -83,7 +82,7 @@ Duration EtcdSupervisor::step() {
       host_.on_only_members(quorum_->head);
     act(action);
   } catch (const Unavailable& error) {
-    spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
+    log_debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
   } catch (const std::exception& error) {
     publish({.kind = Kind::kFail, .reason = error.what()});
     return Policy::kVoterRest;
@@ -135,7 +134,7 @@ void EtcdSupervisor::keep_etcd_up() {
     is_full_ = done == Upkeep::kFull;
     if (done == Upkeep::kDisarmed) next_store_check_ = {};
   } catch (const Unavailable& error) {
-    spdlog::debug("{}", error.what());
+    log_debug("{}", error.what());
   }
   next_upkeep_ = host_.now() + Policy::kUpkeepPeriod;
 }
@@ -315,7 +314,7 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
     report.failing = false;
   }
   if (std::exchange(last_problem_, report.problem) != report.problem && !report.problem.empty()) {
-    spdlog::log(report.failing ? spdlog::level::err : spdlog::level::info, "catalog: {}", report.problem);
+    log_at(report.failing ? LogLevel::kError : LogLevel::kInfo, "catalog: {}", report.problem);
   }
   if (answers_) {
     const std::vector<NodeId> neighbours = neighbours_of(self_.id, nodes_, cluster_.replicas);

@@ -1,12 +1,11 @@
 // How an `EtcdSupervisor` carries out what `MembershipRules` has decided, or a recovery has ordered.
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <functional>
 #include <ranges>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "control/etcd/supervisor.h"
 
 namespace seamgrid {
@@ -68,7 +67,7 @@ void EtcdSupervisor::restart_in_turn() {
     serving += report.serving ? 1 : 0;
   }
   if (halted_ || !can_restart_a_voter(serving, quorum_->membership.size())) return;
-  spdlog::info("etcd: restarting, to close a removed machine's connections");
+  log_info("etcd: restarting, to close a removed machine's connections");
   is_restarting_ = true;
   quorum_.reset();
   last_quorum_ = host_.now();
@@ -115,7 +114,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
       break;
     case Kind::kFound:
       if (host_.now() < std::max(next_start_, next_founding_)) break;
-      spdlog::info("etcd: founding a new cluster");
+      log_info("etcd: founding a new cluster");
       begin_start(/*from_data=*/false);
       founding_ = true;
       server_.found();
@@ -124,21 +123,21 @@ void EtcdSupervisor::act(const MembershipAction& action) {
       etcd_.barrier(quorum_->endpoint);
       [[fallthrough]];
     case Kind::kResume:
-      spdlog::info("etcd: starting from this disk{}", quorum_ ? "" : ", since a majority have no quorum");
+      log_info("etcd: starting from this disk{}", quorum_ ? "" : ", since a majority have no quorum");
       begin_start(/*from_data=*/true);
       server_.restart();
       break;
     case Kind::kStop:
-      spdlog::info("etcd: stopping, since {}", data_is_old() ? "its data is old"
-                                               : store_ == StoreCheck::kDamaged
-                                                   ? "its store is damaged: " + damage_
-                                                   : "it isn't doing its part");
+      log_info("etcd: stopping, since {}", data_is_old() ? "its data is old"
+                                           : store_ == StoreCheck::kDamaged
+                                               ? "its store is damaged: " + damage_
+                                               : "it isn't doing its part");
       if (std::exchange(starting_, false)) unusable_until_ = host_.now() + Policy::kRetryDataAfter;
       server_.stop();
       break;
     case Kind::kRemove:
       etcd_.remove(quorum_->endpoint, action.member);
-      spdlog::info("etcd: removed member {:x}", action.member);
+      log_info("etcd: removed member {:x}", action.member);
       break;
     case Kind::kWipe:
       server_.wipe();
@@ -152,14 +151,14 @@ void EtcdSupervisor::act(const MembershipAction& action) {
       learning_ = true;
       joined_at_revision_ = quorum_->head.revision;
       server_.join(members);
-      spdlog::info("etcd: joined as a learner");
+      log_info("etcd: joined as a learner");
       break;
     }
     case Kind::kPromote:
       etcd_.has_leader(self_);  // etcd itself only checks that the log has arrived, not that it has started.
       if (action.displaced != 0) displace(action.displaced);
       etcd_.promote(quorum_->endpoint, action.member);
-      spdlog::info("etcd: caught up, and now a voter");
+      log_info("etcd: caught up, and now a voter");
       break;
   }
 }
@@ -173,12 +172,12 @@ void EtcdSupervisor::displace(uint64_t voter) {
   SG_CHECK(other != quorum_->membership.end());
   quorum_->endpoint = nodes_.at(*other->node);
   etcd_.remove(quorum_->endpoint, voter);
-  spdlog::info("etcd: removed member {:x}, whose place this node takes", voter);
+  log_info("etcd: removed member {:x}, whose place this node takes", voter);
 }
 
 void EtcdSupervisor::continue_restoring(const Catalog& catalog) {
   if (!founding_ || data_base_ != catalog.lineage.base) {
-    spdlog::warn("etcd: founding a new cluster with the recovered catalog");
+    log_warning("etcd: founding a new cluster with the recovered catalog");
     newest_base_ = catalog.lineage.base;
     quorum_.reset();
     server_.set_aside();

@@ -1,12 +1,11 @@
 // How an `EtcdSupervisor` makes sure of its own store and office, and that no other machine has taken its
 // place.
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "catalog/history.h"
 #include "control/etcd/supervisor.h"
 
@@ -91,7 +90,7 @@ bool EtcdSupervisor::leads_in_vain() {
            ask([&] { return etcd_.has_leader(nodes_.at(*member.node)); });
   });
   if (others < majority_of(std::ranges::count(members, false, &RaftMember::learner))) return false;
-  spdlog::warn("etcd: the others hear this leader, but get none of its writes; check the network's MTU");
+  log_warning("etcd: the others hear this leader, but get none of its writes; check the network's MTU");
   return true;
 }
 

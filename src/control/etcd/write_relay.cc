@@ -1,7 +1,6 @@
 #include "control/etcd/write_relay.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "control/refusals_version.h"
 
 namespace seamgrid {
@@ -50,7 +49,7 @@ std::optional<std::vector<EtcdEntry>> WriteRelay::ask(const Member& node, const 
     link_.emplace(peers_, node);
   return link_->ask<std::vector<EtcdEntry>>(wanted, Policy::kTimeout);
 } catch (const Error& error) {
-  spdlog::debug("node {} doesn't pass on the catalog's changes: {}", node.id, error.what());
+  log_debug("node {} doesn't pass on the catalog's changes: {}", node.id, error.what());
   return std::nullopt;
 }
 

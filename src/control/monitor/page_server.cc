@@ -1,7 +1,6 @@
 #include "control/monitor/page_server.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "control/monitor/metrics.h"
 #include "control/monitor/status_page.h"
 #include "control/status_json.h"
@@ -45,7 +44,7 @@ PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& acce
         HttpServer::Options{.most_connections = 32, .strangers_grace = {}, .reply_headers = kReplyHeaders},
         std::bind_front(&PageServer::answer, this));
   } catch (const Error& error) {
-    spdlog::error("{}; the node runs without its status page and metrics", error.what());
+    log_error("{}; the node runs without its status page and metrics", error.what());
   }
 }
 

@@ -1,10 +1,9 @@
 #include "control/sim/simulation.testing.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "base/log.h"
 #include "catalog/plans.h"
 #include "catalog/recovery.h"
 
@@ -88,7 +87,7 @@ class Story {
 
   void note(const std::string& event, NodeId id) {
     world_.count(event);
-    spdlog::info("{:.2f} s: {}, node {}", to_seconds(world_.now.time_since_epoch()), event, id);
+    log_info("{:.2f} s: {}, node {}", to_seconds(world_.now.time_since_epoch()), event, id);
   }
 
   // What users do, and what they are promised.

@@ -1,13 +1,12 @@
 #include "job/files/job_files.h"
 
-#include <spdlog/spdlog.h>
-
 #include <charconv>
 #include <random>
 #include <ranges>
 
 #include "base/file_id.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/slow_remover.h"
 #include "catalog/spread.h"
@@ -90,7 +89,7 @@ std::optional<uint64_t> JobFiles::check(RunTag run, const std::string& id) const
 
 void JobFiles::set_aside(RunTag run, const std::string& id) const {
   const Path path = folder_of(run) / id;
-  spdlog::warn("{} is damaged or can't be read, and will be fetched again", path.string());
+  log_warning("{} is damaged or can't be read, and will be fetched again", path.string());
   std::error_code gone;
   fs::rename(path, folder_of(run) / (id + kAside), gone);  // The error may pass, and it may be the last copy.
 }

@@ -1,6 +1,6 @@
 #include "job/files/run_loader.h"
 
-#include <spdlog/spdlog.h>
+#include "base/log.h"
 
 namespace seamgrid {
 namespace {
@@ -41,7 +41,7 @@ void RunLoader::start(const std::string& job, const std::shared_ptr<Loading>& ru
     } catch (const Unavailable&) {
       rest = Policy::kLookAgainAfter;
     } catch (const std::exception& error) {
-      spdlog::error("can't load job {}: {}", job, error.what());
+      log_error("can't load job {}: {}", job, error.what());
       then = [failure = std::string(error.what())](Loading& failed) { failed.failure = failure; };
       rest = Policy::kLoadAgainAfterFailure;
     }

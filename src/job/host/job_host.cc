@@ -1,9 +1,8 @@
 #include "job/host/job_host.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
+#include "base/log.h"
 #include "base/overloaded.h"
 #include "catalog/job_plans.h"
 #include "control/disk_room.h"
@@ -127,7 +126,7 @@ void JobHost::on_mail(Blob mail) {
       auto message = unpack<ToHost>(mail.view());
       std::visit([this](auto& held) { handle(held); }, message);
     } catch (const Error& error) {
-      spdlog::warn("dropping the generator's mail: {}", error.what());
+      log_warning("dropping the generator's mail: {}", error.what());
     }
   });
 }

@@ -1,9 +1,8 @@
 #include "job/host/job_page.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 
+#include "base/log.h"
 #include "catalog/record.h"
 #include "job/range_lease.h"
 
@@ -42,7 +41,7 @@ nlohmann::ordered_json jobs_page(const std::vector<JobRecord>& jobs, const JobsP
       const auto curves = read_record<JobCurves>(text_of(read(run.tag, run.curves).view()));
       add_progress(progress.at(run.tag), curves, shown[job.id]);
     } catch (const Error& error) {
-      spdlog::debug("can't draw job {}: {}", job.id, error.what());
+      log_debug("can't draw job {}: {}", job.id, error.what());
     }
   }
   return shown;

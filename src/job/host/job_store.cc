@@ -1,9 +1,8 @@
 #include "job/host/job_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
+#include "base/log.h"
 #include "catalog/record.h"
 
 namespace seamgrid {
@@ -32,7 +31,7 @@ JobMemory read_memory(const JobFiles& files, ResultTotals& totals) try {
   }
   return memory;
 } catch (const Error& error) {
-  spdlog::warn("ignoring the node's own list of jobs: {}", error.what());
+  log_warning("ignoring the node's own list of jobs: {}", error.what());
   return {};
 }
 
@@ -43,7 +42,7 @@ JobsProgress read_progress(const JobFiles& files) {
     try {
       if (fs::exists(path)) progress[run] = read_record<JobProgress>(text_of(read_file(path)));
     } catch (const Error& error) {
-      spdlog::warn("ignoring {}: {}", path.string(), error.what());
+      log_warning("ignoring {}: {}", path.string(), error.what());
     }
   }
   return progress;
@@ -186,7 +185,7 @@ Duration JobStore::step() try {
   }
   return kStep;
 } catch (const std::exception& error) {
-  spdlog::warn("can't look after the jobs' files: {}", error.what());
+  log_warning("can't look after the jobs' files: {}", error.what());
   return kCleanEvery;
 }
 
@@ -235,7 +234,7 @@ Duration JobStore::save_progress() try {
   }
   return kStep;
 } catch (const std::exception& error) {
-  spdlog::warn("can't save the jobs' counts: {}", error.what());
+  log_warning("can't save the jobs' counts: {}", error.what());
   return kCleanEvery;
 }
 

@@ -1,10 +1,10 @@
 #include "job/host/local_keeper.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
+#include "base/log.h"
 #include "base/pack.h"
 #include "base/process.h"
 #include "job/host/local_witness.h"
@@ -62,15 +62,15 @@ Duration GeneratorKeeper::step() try {
     failed_starts_ = 0;
   }
   if (ended) {
-    spdlog::warn("the generator has ended with status {}; its log is in {}", ended->status,
-                 directory_.string());
+    log_warning("the generator has ended with status {}; its log is in {}", ended->status,
+                directory_.string());
     const bool ends_again = now < std::exchange(ends_again_until_, now + HostPolicy::kEndsAgainWithin);
     rest_ = ends_again ? HostPolicy::kRestAfterEnding.after(rest_) : Duration();
     next_start_ = std::max(next_start_, now + rest_);
     note_failure("keeps ending; see jobs/generator.log in its directory");
   }
   const bool is_hung = generator_ != 0 && ++silent_steps_ > HostPolicy::kHungAfterSteps;
-  if (is_hung) spdlog::warn("the generator is silent, and will be started again");
+  if (is_hung) log_warning("the generator is silent, and will be started again");
   if (ended || is_hung) no_lead_until_ = now + HostPolicy::kNoLeadAfterEnd;
   if (is_wanted) bound_log(directory_ / kLog);
   if (!is_wanted || is_hung) stop();
@@ -79,7 +79,7 @@ Duration GeneratorKeeper::step() try {
   if (is_wanted && generator_ == 0 && now >= next_start_) start();
   return HostPolicy::kKeeperStep;
 } catch (const std::exception& error) {
-  spdlog::warn("can't start the generator: {}", error.what());
+  log_warning("can't start the generator: {}", error.what());
   note_failure(fmt::format("can't start: {}", error.what()));
   return HostPolicy::kRestartEvery;
 }
@@ -87,7 +87,7 @@ Duration GeneratorKeeper::step() try {
 void GeneratorKeeper::stand_in() try {
   witness_ = start_witness(setup_());
 } catch (const std::exception& error) {
-  spdlog::debug("can't answer for the generator: {}", error.what());
+  log_debug("can't answer for the generator: {}", error.what());
 }
 
 void GeneratorKeeper::start() {

@@ -1,7 +1,6 @@
 #include "job/host/local_witness.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "control/credentials.h"
 #include "job/generator.h"
 #include "system/asio_loop.h"
@@ -23,7 +22,7 @@ class Witness final : public GeneratorMachine {
           try {
             loop_.run();
           } catch (const std::exception& error) {
-            spdlog::warn("can't answer for the generator: {}", error.what());
+            log_warning("can't answer for the generator: {}", error.what());
           }
         }) {}
   ~Witness() override {

@@ -1,7 +1,6 @@
 #include "job/host/result_totals.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "catalog/record.h"
 #include "job/job_plan.h"
 
@@ -20,7 +19,7 @@ CountsByRun ResultTotals::of(const JobRecords& jobs) {
         }
         totals[key_of_result(run)] = by_pieces_.at(run.result.pieces);
       } catch (const std::exception& error) {
-        spdlog::debug("can't read a result of job {}: {}", id, error.what());
+        log_debug("can't read a result of job {}: {}", id, error.what());
       }
     }
   }

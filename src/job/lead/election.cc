@@ -1,9 +1,8 @@
 #include "job/lead/election.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
+#include "base/log.h"
 #include "job/lead/policy.h"
 
 namespace seamgrid {
@@ -38,7 +37,7 @@ void Election::with_lead(std::function<void(Lead&)> task) {
     try {
       if (lead_) task(*lead_);
     } catch (const Error& error) {
-      spdlog::warn("the lead drops some mail: {}", error.what());
+      log_warning("the lead drops some mail: {}", error.what());
     }
   });
 }
@@ -62,7 +61,7 @@ bool Election::may_lead(const JobCatalog& catalog, Time followed_at, std::option
 void Election::step(GeneratorState state, Time followed_at, std::optional<NodeId> holder) {
   const bool leads = may_lead(*state.catalog, followed_at, holder);
   if (std::exchange(leads_, leads) != leads) {
-    spdlog::info(leads ? "leading" : "no longer leading");
+    log_info("{}", leads ? "leading" : "no longer leading");
     holds_ = leads;
     if (!leads) machine_.lead_loop().post([this] { lead_.reset(); });
   }
@@ -83,7 +82,7 @@ void Election::step_lead(const GeneratorState& state, Time made_at) try {
     if (keeps_failing) failed_at_ = loop_.now();
   });
 } catch (const Error& error) {
-  spdlog::warn("{}", error.what());
+  log_warning("{}", error.what());
 }
 
 Lead::Outbox Election::outbox() {

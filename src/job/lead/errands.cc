@@ -1,7 +1,6 @@
 #include "job/lead/errands.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "job/lead/policy.h"
 
 namespace seamgrid {
@@ -60,7 +59,7 @@ void Errands::send_next(Errand& errand) {
 }
 
 void Errands::fail(Errand& errand, const std::string& reason, bool is_setback) {
-  if (std::exchange(complaint_, reason) != reason) spdlog::warn("{}", reason);
+  if (std::exchange(complaint_, reason) != reason) log_warning("{}", reason);
   if (is_setback) {
     setbacks_.on_failure(errand.began, loop_.now());
   } else {

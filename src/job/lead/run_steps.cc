@@ -1,11 +1,10 @@
 #include "job/lead/run_steps.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 #include <cmath>
 #include <numeric>
 
+#include "base/log.h"
 #include "job/files/job_files.h"
 #include "job/lead/policy.h"
 #include "job/lead/run_end.h"
@@ -101,7 +100,7 @@ void RunSteps::renew_lost_streams(const std::string& job, RunTag run) {
   for (const RunReport* report : roster_.ready_for(run))
     lost.insert(report->lost_streams.begin(), report->lost_streams.end());
   if (lost.empty()) return;
-  spdlog::warn("{} streams of job {} have lost their counts, and start again", lost.size(), job);
+  log_warning("{} streams of job {} have lost their counts, and start again", lost.size(), job);
   errands_.start({.run = run}, {JobChange{job, RenewRunStreams{run, {lost.begin(), lost.end()}}}},
                  [job, run](const std::string& reason) {
                    return JobChange{job, failed(run, reason)};
@@ -204,7 +203,7 @@ void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& ca
       if (nodes.size() == all.size()) throw;
       change.step = save_result(machine, nodes, voters_among(all, voters), reached, *planned, counts, end);
     }
-    spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
+    log_info("run {} of job {} has ended", planned->number, planned->job_id);
     return change;
   });
 }

@@ -1,9 +1,8 @@
 #include "job/placement/shedding.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "catalog/placement_policy.h"
 #include "job/placement/takeover_policy.h"
 
@@ -54,8 +53,8 @@ void Shedding::on_mail(NodeId from, const RoomAnswer& answer, Time now) {
   if (stream == nullptr || !stream->spell || hand_overs_.is_leaving(stream->record.id)) return;
   const std::optional<ReplaceReplica> move = move_of(stream->record, from, now);
   if (!move) return;
-  spdlog::info("shedding {} to node {}: {:.2f} of its {:.2f} cores of work", stream->record.name, from,
-               stream->work, hand_overs_.work());
+  log_info("shedding {} to node {}: {:.2f} of its {:.2f} cores of work", stream->record.name, from,
+           stream->work, hand_overs_.work());
   streams_.promised[stream->record.id] = {from, stream->work, now + Policy::kPromiseLifetime};
   move_(*move);
 }

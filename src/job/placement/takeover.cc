@@ -1,11 +1,10 @@
 #include "job/placement/takeover.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "base/overloaded.h"
 #include "base/pack.h"
 #include "job/placement/takeover_policy.h"
@@ -250,7 +249,7 @@ void Takeover::tick(Time now) {
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
   const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
   crew_.measure({gap, streams_lateness_, work_, gauges_, is_warm, has_started}, now);
-  if (crew_.health() != before) spdlog::info("this machine is {}", crew_.describe(now));
+  if (crew_.health() != before) log_info("this machine is {}", crew_.describe(now));
   bool beats = now >= next_beat_;
   for (auto& [node, peer] : peers_) {
     if (!std::exchange(peer.vouches, crew_.present(node, now) != nullptr) || peer.vouches) continue;
@@ -319,7 +318,7 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   }
   watch.outvoted_since = watch.outvoted_since.value_or(now);
   if (!stream.may_be_taken() || now < *watch.outvoted_since + turns_before(stream, watch, now)) return is_new;
-  spdlog::debug("bidding for {}", record.name);
+  log_debug("bidding for {}", record.name);
   if (watch.baton.size() != 0) stream.share->pass(record.job_stream, std::exchange(watch.baton, {}));
   streams_.bid(stream, last + stalled_, now);
   watch.heir = self_;

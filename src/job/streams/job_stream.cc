@@ -1,7 +1,6 @@
 #include "job/streams/job_stream.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "job/placement/takeover_policy.h"
 #include "job/policy.h"
 #include "protocol/readiness.h"
@@ -66,7 +65,7 @@ void JobStream::bid(const Open& open) try {
   });
   stage_ = Stage::kOpened;
 } catch (const std::exception& error) {
-  spdlog::warn("can't take {}: {}", name_, error.what());
+  log_warning("can't take {}: {}", name_, error.what());
   stage_ = Stage::kOver;
 }
 
@@ -85,7 +84,7 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
   start(now, *clock);
   return is_open();
 } catch (const Error& error) {
-  spdlog::info("leaving {}: {}", name_, error.what());
+  log_info("leaving {}: {}", name_, error.what());
   if (dynamic_cast<const ShotLacksRoom*>(&error) != nullptr) lack_of_room_ = error.what();
   drop();
   return false;
@@ -410,11 +409,11 @@ void JobStream::set_pace(Time now) {
 void JobStream::give_up(std::string trouble) {
   drop();
   trouble_ = std::move(trouble);
-  spdlog::warn("leaving {} to another generator: {}", name_, trouble_);
+  log_warning("leaving {} to another generator: {}", name_, trouble_);
 }
 
 void JobStream::finish(std::string failure) {
-  if (!failure.empty()) spdlog::error("the stream {} can't go on: {}", name_, failure);
+  if (!failure.empty()) log_error("the stream {} can't go on: {}", name_, failure);
   feeder_->abandon();
   {
     const std::lock_guard lock(mutex_);

@@ -1,7 +1,6 @@
 #include "job/streams/run_share.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "job/placement/takeover_policy.h"
 #include "job/policy.h"
 #include "job/streams/stagger.h"
@@ -154,7 +153,7 @@ void RunShare::prepare(const StreamRecord& stream) {
             &gap_workers_.at(run_->streams[index].name.user)->room);
       }
     } catch (const std::exception& error) {
-      return spdlog::warn("can't prepare for {}: {}", stream.name, error.what());
+      return log_warning("can't prepare for {}: {}", stream.name, error.what());
     }
     for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime;
          !client_.approach(stream, client_load(plan, stream));) {

@@ -1,7 +1,8 @@
 #include "log/replication/doubts.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
+
+#include "base/log.h"
 
 namespace seamgrid::roundlog {
 
@@ -33,7 +34,7 @@ void Doubts::weigh(const Replica& replica, const std::function<bool(NodeId)>& ha
       replica.votes.gone_back, [&](NodeId node) { return replica.votes.placement.has(node); });
   if (gone_back == 0 && !has_old_heir && intact >= meeting_every_majority(holders.size())) return;
 
-  spdlog::warn(
+  log_warning(
       "stream {} resumed without this node, which sets its rounds aside in case they were lost; of the nodes "
       "that had them, {} have old disks, and {} have yet to answer",
       replica.id, gone_back, doubt.awaited);

@@ -1,7 +1,6 @@
 #include "log/replication/peers.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/pack.h"
 
 namespace seamgrid::roundlog {
@@ -206,7 +205,7 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   if (may_have_twin) record.stamp = remembered.count + kPastAnyLostStamp;
   record.found_old_at = record.told_others = record.stamp;
   if (!std::exchange(disk_was_old_, true) || may_have_twin) {
-    spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
+    log_warning("the journal has less than this node once wrote; it will catch up before it votes");
     record.known_old = true;
     handlers_.on_old_disk(may_have_twin);
   }

@@ -1,8 +1,7 @@
 #include "log/replication/rejoin.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/hash.h"
+#include "base/log.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -338,7 +337,7 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   if (yields) {
     discard(replica, attempt);
   } else if (replica.standing != Standing::kLost && !std::exchange(attempt.forked, true)) {
-    spdlog::error("stream {} has two histories, and waits for `seamgrid recover`", replica.id);
+    log_error("stream {} has two histories, and waits for `seamgrid recover`", replica.id);
   }
 }
 
@@ -408,7 +407,7 @@ void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
 }
 
 void Rejoin::discard(Replica& replica, Attempt& attempt) {
-  spdlog::warn("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
+  log_warning("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
   store_.keep_copy();
   const Epoch promised = replica.votes.promised;
   replica.votes = replica.votes.without_claims();
@@ -472,8 +471,8 @@ void Rejoin::restart_cursor(Replica& replica, const Progress& released) {
     if (next.round > replica.start().position().round) store_.keep_copy();
     if (next.round_in_shot != 0) skip_to_cursor(replica);
   }
-  spdlog::warn("stream {} has lost its cursor's state, and goes on from round {}", replica.id,
-               copy.cursor.progress.position.round);
+  log_warning("stream {} has lost its cursor's state, and goes on from round {}", replica.id,
+              copy.cursor.progress.position.round);
 }
 
 /// The rounds before the cursor were delivered, so losing them must not make it hide their successors. Each

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "base/thread_rank.h"
 #include "log/storage/copy_marks.h"
 #include "log/storage/segment_files.h"
@@ -88,7 +88,7 @@ class FileDisk final : public Disk {
         std::filesystem::permissions(mark_.parent_path(), std::filesystem::perms::owner_all, not_ours);
         finish(std::bind_front(on_marked, marked_.load()));
       } catch (const Error& error) {
-        spdlog::warn("{}", error.what());
+        log_warning("{}", error.what());
       }
     });
   }
@@ -128,7 +128,7 @@ class FileDisk final : public Disk {
         payloads.push_back(file ? read_at(*file, location, error) : Blob());
       }
       if (last_read_error_.exchange(error) != error && error != 0)
-        spdlog::error("can't read the journal: {}", std::strerror(error));
+        log_error("can't read the journal: {}", std::strerror(error));
       finish([done, payloads = std::move(payloads)]() mutable { done(std::move(payloads)); });
     });
   }
@@ -152,7 +152,7 @@ class FileDisk final : public Disk {
   void mend_mark() try {
     if (marked_ != 0 && !is_mark_sound(mark_)) marked_ = write_mark(mark_, marked_);
   } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
+    log_warning("{}", error.what());
   }
 
   Blob read_around_bad_blocks(const Fd& file, const Location& location) {
@@ -177,8 +177,8 @@ class FileDisk final : public Disk {
       bad_blocks_.push_back(block);
     }
     if (bad_blocks_.size() != known) {
-      spdlog::warn("{} blocks of {} can't be read, and count as damaged", bad_blocks_.size() - known,
-                   files_.path_of(location.segment).string());
+      log_warning("{} blocks of {} can't be read, and count as damaged", bad_blocks_.size() - known,
+                  files_.path_of(location.segment).string());
       files_.link_aside({location.segment});  // That also keeps the file from being used again.
     }
     return Blob(std::move(bytes));

@@ -1,7 +1,6 @@
 #include "log/storage/segment_files.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/slow_remover.h"
 #include "log/storage/copy_marks.h"
@@ -35,9 +35,7 @@ constexpr off_t kBytesForReserve = off_t{128} << 20;
 
 bool is_full(int error) { return error == ENOSPC || error == EDQUOT; }
 
-void report_full(const Path& path) {
-  spdlog::error("the disk of {} is full; waiting for room", path.string());
-}
+void report_full(const Path& path) { log_error("the disk of {} is full; waiting for room", path.string()); }
 
 void sync_data(const Fd& file, const Path& path) {
   if (fdatasync(file.get()) != 0) throw_errno("can't sync " + path.string());
@@ -111,7 +109,7 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
     if (lacks_room && give_up_room()) continue;
     if (!std::exchange(warned, true)) {
       lacks_room ? report_full(path)
-                 : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
+                 : log_error("no file descriptor is left for {}; waiting for one", path.string());
     }
     std::this_thread::sleep_for(kShortageRetry);
   }
@@ -226,8 +224,8 @@ void SegmentFiles::set_aside() {
   }
   sync_directory(aside);
   sync_directory(directory_);
-  spdlog::warn("the journal isn't this cluster's; it is now in {}, and this node starts a new one",
-               aside.string());
+  log_warning("the journal isn't this cluster's; it is now in {}, and this node starts a new one",
+              aside.string());
 }
 
 void SegmentFiles::link_aside(const std::vector<uint64_t>& segments, std::optional<uint64_t> name) const {
@@ -241,9 +239,9 @@ void SegmentFiles::link_aside(const std::vector<uint64_t>& segments, std::option
       if (const auto file = find(segment)) own_change(*file);
     }
     sync_directory(aside);
-    spdlog::warn("the journal as it was stays in {}, which you may delete", aside.string());
+    log_warning("the journal as it was stays in {}, which you may delete", aside.string());
   } catch (const std::exception& error) {
-    spdlog::error("can't keep a copy of the journal: {}", error.what());
+    log_error("can't keep a copy of the journal: {}", error.what());
   }
 }
 
@@ -251,7 +249,7 @@ void SegmentFiles::unlink_aside(uint64_t name) const {
   const Path aside = path_of_aside(name);
   std::error_code error;
   std::filesystem::remove_all(aside, error);
-  if (error) spdlog::warn("can't remove {}: {}", aside.string(), error.message());
+  if (error) log_warning("can't remove {}: {}", aside.string(), error.message());
   for (const uint64_t segment : numbers()) {
     if (const auto file = find(segment)) own_change(*file);
   }
@@ -371,7 +369,7 @@ void SegmentFiles::put_back_removed() {
 
 void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
   const Path path = path_of(segment);
-  spdlog::warn("something removed {}, which this node needs; writing it again", path.string());
+  log_warning("something removed {}, which this node needs; writing it again", path.string());
   const Blob bytes = read_start(removed, path, status_of(removed, path).st_size);
   despite_removals([&] { replace(segment, bytes, directory_ / "partial", O_CREAT | O_TRUNC); });
 }

@@ -1,8 +1,7 @@
 #include "log/storage/store.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "base/prefetch.h"
 
 namespace seamgrid::roundlog {
@@ -30,8 +29,8 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
         {journal_.last_written_segment(), journal_.synced_frame()});  // This run may free older segments.
   const bool are_copies = files.copied || is_too_quick || files.mark < node_.marked;
   if (are_copies || went_back) {
-    spdlog::info("the journal{}, so this node votes only once the others have confirmed it",
-                 are_copies ? "'s files are copies" : " has gone back since the machine booted");
+    log_info("the journal{}, so this node votes only once the others have confirmed it",
+             are_copies ? "'s files are copies" : " has gone back since the machine booted");
     node_.copied = node_.is_suspect = true;
   }
   for (auto& [id, replica] : replicas_) {
@@ -49,7 +48,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   }
   node_.has_lost_data |= journal_.synced_frame() == 0;
   if (journal_.has_condemned_segment())
-    spdlog::warn("the journal is damaged; this node will copy what it lacks from the others");
+    log_warning("the journal is damaged; this node will copy what it lacks from the others");
   // Later frames may have had the copy wait for more.
   if (node_.copied || replayed.lost_frames || node_.stamp < options.noted_stamp) node_.copy_awaits.clear();
   if (replayed.lost_frames) {
@@ -271,7 +270,7 @@ void Store::keep_copy_for_now(const std::vector<NodeId>& awaited) {
 }
 
 void Store::release_copy() {
-  spdlog::info("the other disks have proved intact, so the rounds that were set aside weren't lost");
+  log_info("the other disks have proved intact, so the rounds that were set aside weren't lost");
   disk_.drop_copy(node_.copy_for_now);
 }
 
@@ -282,7 +281,7 @@ void Store::give_up(const Replica& replica) {
 
 void Store::note_given_up(GivenUp::Stream stream) {
   keep_for_good();
-  spdlog::warn("stream {} may have gone on without rounds that this node has", stream.id);
+  log_warning("stream {} may have gone on without rounds that this node has", stream.id);
   std::vector<GivenUp::Stream>& listed = node_.given_up.listed;
   std::erase_if(listed,
                 [&](const auto& other) { return other.id == stream.id && other.token == stream.token; });
@@ -385,8 +384,8 @@ void Store::take_read_back(Replica& replica, Index index, Blob bytes) {
 void Store::mark_unreadable(Replica& replica, Index index, Blob bytes) {
   const Location& location = replica.slot(index).location;
   if (replica.unreadable.empty()) {
-    spdlog::warn("journal segment {} is damaged or can't be read; stream {} will be mended from a good copy",
-                 location.segment, replica.id);
+    log_warning("journal segment {} is damaged or can't be read; stream {} will be mended from a good copy",
+                location.segment, replica.id);
   }
   Unreadable& unreadable = replica.unreadable[index];
   unreadable.failures++;

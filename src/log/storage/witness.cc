@@ -1,7 +1,6 @@
 #include "log/storage/witness.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/log.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -66,7 +66,7 @@ bool Witness::open_file_in_memory() try {
   return true;
 } catch (const Error& error) {
   if (!std::exchange(has_warned_, true))
-    spdlog::warn("{}, so a rollback of this node's disk would look like a power loss", error.what());
+    log_warning("{}, so a rollback of this node's disk would look like a power loss", error.what());
   file_ = {};
   return false;
 }

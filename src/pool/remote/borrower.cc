@@ -1,7 +1,6 @@
 #include "pool/remote/borrower.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/pack.h"
 #include "pool/pool_model.h"
 #include "pool/schedule/policy.h"
@@ -31,7 +30,7 @@ void Borrower::connect() {
     handlers_.on_quiet();
   };
   const auto on_closed = [this](const std::string& reason) {
-    spdlog::debug("can't borrow units from {}: {}", to_string(lender_.address), reason);
+    log_debug("can't borrow units from {}: {}", to_string(lender_.address), reason);
     reconnect_->set(loop_.now() + kReconnectDelay);
     disconnect();
     handlers_.on_quiet();

@@ -1,7 +1,6 @@
 #include "pool/remote/lender.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/pack.h"
 #include "pool/schedule/policy.h"
 
@@ -62,7 +61,7 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
     try {
       *model = prepare(Model(bytes));
     } catch (const std::exception& error) {
-      spdlog::warn("can't lend units for a model: {}", error.what());
+      log_warning("can't lend units for a model: {}", error.what());
     }
   };
   loop_.offload(prepare, [model, key = share.key, weak = std::weak_ptr(session)] {

@@ -1,8 +1,7 @@
 #include "pool/unit/corrector.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "rounds/codec.h"
 
 namespace seamgrid::pool {
@@ -63,7 +62,7 @@ void Corrector::add_segments(const KernelModel& model, Rule rule, const Parcel& 
       steps_.decode(model, rule, left, corrections_, std::ref(done));
     } catch (const Error& error) {
       // The window is past the kernel's limits, and would be on every unit.
-      spdlog::warn("a window fails: {}", error.what());
+      log_warning("a window fails: {}", error.what());
       done(0, false);
       outcome.batches.back().is_too_large = true;
     }

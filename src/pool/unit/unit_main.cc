@@ -1,6 +1,5 @@
 #include "pool/unit/unit_main.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -8,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/log_queue.h"
 #include "base/thread_rank.h"
 #include "pool/unit/worker.h"
@@ -41,7 +41,7 @@ void sign_crashes() {
   try {
     Worker(backplane, store, orders, id, spin).run();
   } catch (const std::exception& error) {
-    spdlog::error("a unit stops: {}", error.what());
+    log_error("a unit stops: {}", error.what());
   }
   flush_log(kLogPatience);
   _exit(1);

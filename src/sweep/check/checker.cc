@@ -1,10 +1,9 @@
 #include "sweep/check/checker.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "decode/reference.h"
 #include "rounds/window_size.h"
 
@@ -119,7 +118,7 @@ bool Checker::compare_with_reference(const std::function<bool()>& gives_up) try 
   comparing_ = false;
   return false;
 } catch (const std::bad_alloc&) {
-  spdlog::warn("{}: too little memory to compare a window with the reference", options_.name);
+  log_warning("{}: too little memory to compare a window with the reference", options_.name);
   const std::lock_guard lock(mutex_);
   comparing_ = false;
   return false;
@@ -210,8 +209,8 @@ bool Checker::keeps_to_seal(const Findings& findings) {
 void Checker::report_wrong(Round first, Round rounds, std::string_view fault) {
   deliveries_.wrong += rounds;
   if (++faults_ <= kLoggedFaults) {
-    spdlog::error("{}: the correction of rounds {} to {} is wrong: {}", options_.name, first,
-                  first + rounds - 1, fault);
+    log_error("{}: the correction of rounds {} to {} is wrong: {}", options_.name, first, first + rounds - 1,
+              fault);
   }
 }
 

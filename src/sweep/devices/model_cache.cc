@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -12,6 +11,7 @@
 #include "base/error.h"
 #include "base/file_lock.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "base/pack.h"
 #include "base/parallel.h"
 #include "model/limits.h"
@@ -209,7 +209,7 @@ ModelCache::ModelCache(Path directory) : directory_(std::move(directory)) {
   std::error_code seen_below;
   fs::create_directories(directory_, seen_below);
   if (access(directory_.c_str(), W_OK) == 0) return;
-  spdlog::warn(
+  log_warning(
       "models will be built anew on every run; to keep them, set XDG_CACHE_HOME to a writable folder");
   directory_.clear();
 }
@@ -300,7 +300,7 @@ std::shared_ptr<const SimulatedDevice> ModelCache::from_stim(const std::vector<s
       futimens(held.get(), nullptr);
       if (auto device = read_device(file)) return share(std::move(*device));
     } catch (const std::runtime_error& error) {
-      spdlog::debug("the model cache can't be read: {}", error.what());
+      log_debug("the model cache can't be read: {}", error.what());
     }
     SimulatedDevice device = build();
     try {
@@ -308,7 +308,7 @@ std::shared_ptr<const SimulatedDevice> ModelCache::from_stim(const std::vector<s
       write_all(held, stored_form(device), file);
       trim(directory_);
     } catch (const std::runtime_error& error) {
-      spdlog::warn("the model of {} isn't cached: {}", name, error.what());
+      log_warning("the model of {} isn't cached: {}", name, error.what());
       unlink(file.c_str());
     }
     return share(std::move(device));

@@ -1,11 +1,10 @@
 #include "sweep/ranges/range_run.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/thread_rank.h"
 #include "sweep/check/reference_sampler.h"
 
@@ -51,7 +50,7 @@ RangeRun::RangeRun(const std::vector<UnloggedPoint>& points, Options options) : 
       threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   } catch (const std::system_error& error) {
     if (running_ == 0) throw Error("can't start a thread to count shots: {}", error.what());
-    spdlog::warn("only {} of {} threads could be started: {}", running_, options_.threads, error.what());
+    log_warning("only {} of {} threads could be started: {}", running_, options_.threads, error.what());
   }
 }
 
@@ -167,9 +166,9 @@ void RangeRun::run(const Task& task, RangeDecoder& decoder, double& thread_secon
 
   const std::lock_guard lock(mutex_);
   if (wrong != 0 && totals_.wrong == 0) {
-    spdlog::error("{}: a correction among shots {} to {} {}", point.name, task.range.first,
-                  task.range.first + task.range.shots - 1,
-                  outcome.unexplained == 0 ? "is not the reference's" : "doesn't cancel its syndrome");
+    log_error("{}: a correction among shots {} to {} {}", point.name, task.range.first,
+              task.range.first + task.range.shots - 1,
+              outcome.unexplained == 0 ? "is not the reference's" : "doesn't cancel its syndrome");
   }
   totals_.rounds += task.range.shots * point.source.shot_length;
   totals_.defects += outcome.defects;

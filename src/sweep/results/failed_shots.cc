@@ -1,12 +1,12 @@
 #include "sweep/results/failed_shots.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "rounds/samples/writer.h"
 #include "sweep/results/drafts.h"
 
@@ -57,7 +57,7 @@ void FailedShotsFile::trim(const Path& path) {
   namespace fs = std::filesystem;
   if (!fs::exists(path)) return;
   if (fs::file_size(path) < bytes) {
-    spdlog::warn("{} was cut, and lacks some of its {} failed shots", path.string(), shots);
+    log_warning("{} was cut, and lacks some of its {} failed shots", path.string(), shots);
     bytes = fs::file_size(path);
   }
   // A hard-linked snapshot and its original each keep their own count of this file.

@@ -1,10 +1,9 @@
 #include "sweep/results/leftovers.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/parallel.h"
 #include "control/http.h"
 
@@ -18,7 +17,7 @@ struct Leftover {
 };
 
 void warn_of_unproven(const RunIdentity& run, size_t streams, bool is_connected) {
-  spdlog::warn(
+  log_warning(
       "nothing proves that run {} has ended, since it ran before a reboot, on another machine or from "
       "another "
       "copy of these results{}. Its streams ({} named sweep-{}-*) stay on the cluster, and count against "
@@ -72,7 +71,7 @@ void for_each_leftover(std::vector<Leftover>& leftovers, const std::function<voi
       throw;
     } catch (const Error& error) {
       leftovers[i].count.reset();
-      spdlog::warn("the stream {} is left for a later run: {}", leftovers[i].name.name, error.what());
+      log_warning("the stream {} is left for a later run: {}", leftovers[i].name.name, error.what());
     }
   });
   std::erase_if(leftovers, [](const Leftover& leftover) { return !leftover.count; });

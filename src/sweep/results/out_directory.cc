@@ -1,7 +1,6 @@
 #include "sweep/results/out_directory.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 #include "base/error.h"
 #include "base/file_lock.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "sweep/results/drafts.h"
 #include "sweep/results/stats_file.h"
 
@@ -103,8 +103,8 @@ void OutDirectory::lock() {
       continue;
     }
     if (!is_locked_) {
-      spdlog::warn("{} can't be locked, so take care that no other sweep{} uses it meanwhile",
-                   path().string(), is_held_here ? " on another machine" : "");
+      log_warning("{} can't be locked, so take care that no other sweep{} uses it meanwhile", path().string(),
+                  is_held_here ? " on another machine" : "");
     }
     return;
   }
@@ -194,7 +194,7 @@ Listing OutDirectory::update_stats(const std::function<Listing(std::string_view)
         if (rows == Rows::kMerge || text.size() > listing.whole.size() + kMostUnmergedBytes)
           rewrite_stats_file(file, text + *listing.gains, listing.whole);
       } catch (const Error& error) {
-        spdlog::debug("the rows are saved, but not merged: {}", error.what());
+        log_debug("the rows are saved, but not merged: {}", error.what());
       }
       return listing;
     }
@@ -209,12 +209,12 @@ Listing OutDirectory::update_stats(const std::function<Listing(std::string_view)
       // With a link the name is never free, or a program could make a new file that we then replace.
       if (link(file.c_str(), aside.c_str()) != 0) fs::rename(file, aside);
       write(kStatsFile, listing.whole);
-      spdlog::warn("{} had to be written anew. If another program had it open, its later rows go to {}",
-                   file.string(), aside.filename().string());
+      log_warning("{} had to be written anew. If another program had it open, its later rows go to {}",
+                  file.string(), aside.filename().string());
     }
     if (!listing.left_out.empty()) {
-      spdlog::warn("{} {}. That is left out, and the file as it was is kept as {}", file.string(),
-                   listing.left_out, aside.filename().string());
+      log_warning("{} {}. That is left out, and the file as it was is kept as {}", file.string(),
+                  listing.left_out, aside.filename().string());
     }
     return listing;
   }

@@ -1,9 +1,8 @@
 #include "sweep/results/recorder.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
 
+#include "base/log.h"
 #include "sweep/ranges/failure_search.h"
 #include "sweep/ranges/range_run.h"
 
@@ -11,7 +10,7 @@ namespace seamgrid {
 namespace {
 
 void warn_of_missing(uint64_t shots, const RunIdentity& run, const std::string& strong_id) {
-  spdlog::warn(
+  log_warning(
       "{} failed shots of run {} for the point {:.16} are counted, but weren't saved, and this run can't "
       "draw them again",
       shots, run.number, strong_id);
@@ -115,7 +114,7 @@ void Recorder::find_again(const std::string& tag, const OwedShots& owed) {
   if (entry == nullptr) {
     put_off_.emplace_back(tag, owed);
     if (!warned_of_.insert(key).second) return;
-    return spdlog::warn(
+    return log_warning(
         "failed shots of run {} for the point {:.16} are counted, but weren't saved; the next run with that "
         "point saves them",
         run.identity.number, owed.strong_id);

@@ -1,11 +1,10 @@
 #include "sweep/run/run.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <deque>
 #include <thread>
 
+#include "base/log.h"
 #include "base/parallel.h"
 #include "sweep/check/reference_sampler.h"
 
@@ -130,8 +129,7 @@ class Run {
       for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
       if (std::exchange(last_mark, mark) != mark) last_change = now;
       if (now > last_change + options_.stall_timeout) {
-        spdlog::error("giving up: the cluster has done nothing for {:.0f} s",
-                      to_seconds(options_.stall_timeout));
+        log_error("giving up: the cluster has done nothing for {:.0f} s", to_seconds(options_.stall_timeout));
         return false;
       }
     }
@@ -170,11 +168,11 @@ class Run {
     for (size_t i = 0; i < streams_.size(); ++i)
       streams_[i].note_stored(taken.streams[i].deliveries.position.round);
     for (const size_t i : taken.drained) stored_[i] = true;
-    if (!std::exchange(store_failure_, "").empty()) spdlog::info("the results are being saved again");
+    if (!std::exchange(store_failure_, "").empty()) log_info("the results are being saved again");
     return true;
   } catch (const std::exception& error) {
     if (std::exchange(store_failure_, error.what()) != error.what())
-      spdlog::warn("the results can't be saved for now: {}", error.what());
+      log_warning("the results can't be saved for now: {}", error.what());
     return false;
   }
 

@@ -1,10 +1,9 @@
 #include "sweep/run/server_cpu_meter.h"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace seamgrid {
 
@@ -35,7 +34,7 @@ void ServerCpuMeter::read() try {
     seconds_ += restarted ? seconds : seconds - before;
   }
 } catch (const Error& error) {
-  spdlog::debug("the nodes' CPU time is unknown: {}", error.what());
+  log_debug("the nodes' CPU time is unknown: {}", error.what());
 }
 
 void ServerCpuMeter::read_later() {

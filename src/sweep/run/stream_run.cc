@@ -1,10 +1,9 @@
 #include "sweep/run/stream_run.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/parallel.h"
 #include "control/http.h"
 #include "sweep/run/stream_count.h"
@@ -59,7 +58,7 @@ void StreamRun::open_late() {
   try {
     open();
   } catch (const Unavailable& outage) {
-    spdlog::warn("the stream {} will be tried again: {}", name_.name, outage.what());
+    log_warning("the stream {} will be tried again: {}", name_.name, outage.what());
     half_opened_ = true;
   }
 }
@@ -132,7 +131,7 @@ void StreamRun::delete_if_drained() {
       service_.delete_stream(name_);
       stage_ = Stage::kFinished;
     } catch (const Unavailable& outage) {
-      spdlog::debug("deleting the stream {} will be tried again: {}", name_.name, outage.what());
+      log_debug("deleting the stream {} will be tried again: {}", name_.name, outage.what());
     }
   });
 }
@@ -142,7 +141,7 @@ void StreamRun::leave(Time deadline) try {
   producer_ = nullptr;
   reader_->flush(deadline);
 } catch (const Error& error) {
-  spdlog::debug("the last tally of {} isn't on the cluster: {}", name_.name, error.what());
+  log_debug("the last tally of {} isn't on the cluster: {}", name_.name, error.what());
 }
 
 void StreamRun::feed(Time now) {
@@ -167,9 +166,8 @@ bool StreamRun::may_seal() {
   while (!unstored_seals_.empty() && unstored_seals_.front() <= stored_until_) unstored_seals_.pop_front();
   const bool must_wait = unstored_seals_.size() + 1 >= StreamCount::kSpansInCursor;
   if (!std::exchange(waits_for_store_, must_wait) && must_wait) {
-    spdlog::warn(
-        "the stream {} waits until the results are saved, since another seal would hide failed shots",
-        name_.name);
+    log_warning("the stream {} waits until the results are saved, since another seal would hide failed shots",
+                name_.name);
   }
   return !must_wait;
 }
@@ -179,8 +177,8 @@ void StreamRun::restart(const std::string& obstacle) {
   const std::optional<Position> end = producer_->seal(kCloseAttempt);
   if (!end) return;
   if (std::exchange(restarted_at_, end) == end) throw Error("{}", obstacle);
-  spdlog::warn("the stream {} was sealed after {} rounds, and goes on with a new shot", name_.name,
-               end->round);
+  log_warning("the stream {} was sealed after {} rounds, and goes on with a new shot", name_.name,
+              end->round);
   if (plan_.resumable) unstored_seals_.push_back(end->round);
   feeder_->restart(*end);
 }
@@ -210,7 +208,7 @@ void StreamRun::fail(const std::exception& error) {
   std::call_once(failing_, [&] {
     failure_ = error.what();
     failed_ = true;
-    spdlog::error("the stream {} can't go on: {}", name_.name, failure_);
+    log_error("the stream {} can't go on: {}", name_.name, failure_);
   });
 }
 

@@ -1,8 +1,7 @@
 #include "sweep/splitting/split_run.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
+#include "base/log.h"
 #include "base/thread_rank.h"
 #include "sweep/check/reference_sampler.h"
 #include "sweep/splitting/splitter.h"
@@ -35,7 +34,7 @@ SplitRun::SplitRun(const std::vector<SplitPoint>& points, RangeRun::Options opti
     for (; running_ < options_.threads; ++running_) threads_.emplace_back([this] { work(); });
   } catch (const std::system_error& error) {
     if (running_ == 0) throw Error("can't start a thread to estimate rates: {}", error.what());
-    spdlog::warn("only {} of {} threads could be started: {}", running_, options_.threads, error.what());
+    log_warning("only {} of {} threads could be started: {}", running_, options_.threads, error.what());
   }
 }
 
