@@ -36,5 +36,16 @@ So 269 right numbers are now refused, and 49 that were refused are taken. Of the
 - That each qubit is measured once in a round. The built-in circuit's teleported gates reuse theirs, so only results that a detector names count.
 - That an error model's first layer must have more than heralds. At distance 2, Stim's decomposition makes real checks look like heralds.
 
-**What remains.** An error model has no measurements. Its number is taken if a coordinate is time and its rounds are alike, and its last layer then counts as the readout, even if it was a round.
-A `Model` has only its own rounds, so any number is taken. Both matter only to producers, and giving the circuit avoids them.
+- That a `Model` has only its own rounds, so any number may be taken. Whoever compiles a circuit first still counts the circuit's. It now gets the check of an error model, and `ModelRounds` says that the model's are meant.
+- That an error model can't show how it ends. A perfect last round leaves no edge to the readout, and a noisy last layer has an edge to the boundary at every check.
+
+Producers' sources without a circuit, on 1,500 of those circuits, with each count of their rounds:
+
+| | Taken and right, one count | Taken and right, of several counts | Taken and shifted |
+|---|---|---|---|
+| A `Model`, with any number | 511 | 322 | 1,277 |
+| An error model, whose last layer always counted as the readout | 271 | 208 | 320 |
+| Either, now | 271 | 36 | 79 |
+
+**What remains.** Those 79 are codes of distance 2, shots without a readout whose checks all lie at the boundary, and perfect rounds in place of the reset or the readout that the user counts.
+Their models have the shape of Stim's memories, so only refusing every error model would stop them. They matter only to producers, and giving the circuit avoids them.

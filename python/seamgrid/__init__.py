@@ -16,7 +16,7 @@ _NAMES_BY_MODULE = {
     "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
     "device": ("Device", "DevicePosition"),
-    "model": ("ENDLESS", "Model", "Position"),
+    "model": ("ENDLESS", "Model", "ModelRounds", "Position"),
     "producer": ("BacklogFull", "Producer"),
     "program": ("Program", "ProgramPosition", "ProgramRun"),
     "sweeps": ("Estimate", "Job", "collect", "estimate"),
@@ -40,6 +40,7 @@ if TYPE_CHECKING:
     from seamgrid.device import DevicePosition as DevicePosition
     from seamgrid.model import ENDLESS as ENDLESS
     from seamgrid.model import Model as Model
+    from seamgrid.model import ModelRounds as ModelRounds
     from seamgrid.model import Position as Position
     from seamgrid.producer import BacklogFull as BacklogFull
     from seamgrid.producer import Producer as Producer

@@ -186,7 +186,6 @@ def check_length_is_clear(
     model: Model,
     length: ShotLength,
     circuit: str | None,
-    is_error_model: bool,
     /,
 ) -> None: ...
 

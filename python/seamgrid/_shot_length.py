@@ -41,6 +41,4 @@ def check_length_is_clear(
 ) -> None:
     """Raises `Error` if a producer's shots of that length may not be those that are meant."""
     circuit = exact_text(source) if isinstance(source, stim.Circuit) else None
-    _core.check_length_is_clear(
-        client, name, model._compiled, shot_length(length), circuit, not isinstance(source, Model)
-    )
+    _core.check_length_is_clear(client, name, model._compiled, shot_length(length), circuit)

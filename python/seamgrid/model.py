@@ -16,7 +16,7 @@ ENDLESS = 0
 
 
 class ModelRounds(int):
-    """A length that is known to count a model's rounds, and not a circuit's."""
+    """A `rounds_per_shot` that is known to count a model's rounds, and not a circuit's."""
 
     detectors: int | None = None  #: In that model's shots.
 

@@ -47,9 +47,10 @@ void check_length_is_clear(Client* cluster, const StreamName& name, const Model&
         cluster, name, model, rounds,
         fmt::format(
             "{}, so `rounds_per_shot={}` could count either the model's rounds or the circuit's. Give "
-            "the circuit with `passes`, which is how often its REPEAT block runs, or give the `rounds` "
-            "of the longer circuit's `Model`. In C++ those are `ShotLength::of_passes` and `of`",
-            doubt, rounds));
+            "the circuit with `passes`, which is how often its REPEAT block runs, or the `rounds` of the "
+            "longer circuit's `Model`, or `seamgrid.ModelRounds({})` for the model's. In C++ those are "
+            "`ShotLength::of_passes`, `of` and `in_model_rounds`",
+            doubt, rounds, rounds));
   }
 }
 

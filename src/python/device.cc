@@ -103,13 +103,12 @@ void bind_stream(nb::module_& module) {
       .def("save", &save, nb::arg("already_raising"));
 }
 
-/// Without a `circuit`, the source is an error model, or else `model` itself, which has only its own rounds.
+/// Without a `circuit`, the source is `model` itself, or the error model that it was compiled from.
 void check_producers_length(Client* cluster, const StreamName& name, const Model& model,
-                            const ShotLength& length, std::optional<std::string_view> circuit,
-                            bool is_error_model) {
+                            const ShotLength& length, std::optional<std::string_view> circuit) {
   device::check_length_is_clear(cluster, name, model, length, [&] {
     if (circuit) return device::doubt_about_rounds(circuit::parse_circuit(*circuit, "the circuit"), model);
-    return is_error_model ? device::doubt_about_rounds(model) : "";
+    return device::doubt_about_rounds(model);
   });
 }
 
@@ -125,7 +124,7 @@ void bind_device(nb::module_& module) {
       .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none())
       .def_static("of_passes", &ShotLength::of_passes, WithoutGil());
   module.def("check_length_is_clear", &check_producers_length, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
-             nb::arg().none(), nb::arg(), WithoutGil());
+             nb::arg().none(), WithoutGil());
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")
       .def(nb::init<std::string_view, const Model&, const DeviceOptions&, std::optional<ShotLength>,

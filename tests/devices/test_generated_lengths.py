@@ -5,19 +5,37 @@ import uuid
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from itertools import product
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 import stim
 
 import seamgrid as sg
-from devices.memory_styles import Style, memory
+from devices.memory_styles import SURFACE, Style, memory
 from seamgrid.circuits import error_model, modular_memory
 
 STYLES = int(os.environ.get("SEAMGRID_STYLES", 200))
 SHORT, LONG = 14, 26  # Passes.
+PLAIN = Style(
+    checks=("Z0*Z1", "Z1*Z2", "Z2*Z3", "Z3*Z4"),
+    means="ancillas",
+    start="reset",
+    herald="",
+    shifts_first=False,
+    times_in_a_round=1,
+    rounds_in_a_pass=1,
+    is_slow=False,
+    rounds_before=1,
+    rounds_after=0,
+    closing="",
+    has_perfect_products=False,
+    readout="next time",
+    has_coordinates=True,
+)
 
 
 def passes_of(circuit: stim.Circuit) -> int:
@@ -80,21 +98,30 @@ def test_stims_memories_and_the_built_in_one_take_a_bare_length(
     client = sg.Cluster(cluster_file)
     for given, meant in zip(usual_memories(own), usual_memories(wanted), strict=True):
         check_shots(sg.Device(given, rounds_per_shot=wanted), meant)
-        for source in given, given.flattened(), error_model(given):
+        for source in given, given.flattened(), error_model(given), sg.Model.from_stim_circuit(given):
             with client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=wanted) as producer:
                 assert producer.model.first_detector(wanted, rounds_per_shot=wanted) == meant.num_detectors
 
 
+def hides_its_end(style: Style) -> bool:
+    """Whether an odd end may leave its error model with the shape of a plain memory's."""
+    if len(style.checks) == 1:  # Its checks look like heralds.
+        return style.readout != "next time" or bool(style.closing)
+    # A noisy last layer shows only at checks that are off the boundary, or that the first round lacks.
+    is_like_a_readout = len(style.checks) == 2 or (len(style.checks) == 8 and style.start == "perfect round")
+    return is_like_a_readout and style.readout == "no detectors" and not style.closing
+
+
 def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
-    """An error model doesn't show whether its last layer is a readout, so it gets only circuits with one."""
     client, taken = sg.Cluster(cluster_file), Counter[str]()
     for style in map(Style.drawn, range(STYLES // 4)):
         short, long = memory(style, SHORT), memory(style, LONG)
         rounds = {"rounds_per_shot": min(style.counts(LONG))}
         calls = {"passes": (short, {"passes": passes_of(long)}), "loop": (short, rounds)}
         calls["flat"] = short.flattened(), rounds
-        if style.readout == "next time" and not style.closing:
+        if not hides_its_end(style):
             calls["dem"] = error_model(short), rounds
+            calls["model"] = sg.Model.from_stim_circuit(short), rounds
         for kind, (source, length) in calls.items():
             name, producer = uuid.uuid4().hex, None
             with suppress(sg.Error):
@@ -107,4 +134,29 @@ def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
             client.delete_stream(name)
             taken[kind] += 1
     print(taken)
-    assert len(taken) == 4
+    assert len(taken) == 5
+
+
+@pytest.mark.parametrize(
+    "oddity",
+    [
+        {"closing": "perfect round"},
+        {"readout": "no detectors"},
+        {"readout": "no detectors", "checks": tuple(SURFACE)},
+        {"means": "no resets"},
+    ],
+    ids=str,
+)
+def test_without_its_circuit_an_odd_memory_takes_only_the_models_rounds(
+    cluster_file: Path, oddity: dict[str, Any]
+) -> None:
+    style, client = replace(PLAIN, **oddity), sg.Cluster(cluster_file)
+    short, long = memory(style, SHORT), memory(style, LONG)
+    stated, own = min(style.counts(LONG)), int(sg.Model.from_stim_circuit(long).rounds)
+    assert stated != own
+    for source in error_model(short), sg.Model.from_stim_circuit(short):
+        with pytest.raises(sg.Error, match="could count either.*ModelRounds"):
+            client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=stated)
+        with client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=sg.ModelRounds(own)) as producer:
+            producer.append(long.compile_detector_sampler(seed=1).sample(3).ravel())
+            assert (producer.position.shot, producer.position.round) == (3, 0)
