@@ -46,6 +46,11 @@ The cost was measured on true counts of 161 circuits, most of them written in od
 
 Those 57 all come from the odd styles. An error model of Stim's memories or of the built-in circuit has just its rounds.
 
+Results of 0.4.0 have such a point under `rounds`. At first a rerun drew all its shots again, as another point, and showed both. Going on with the old point would go on dividing by a number that nobody has vouched for.
+So the run is refused until the user insists or starts anew.
+
+For an error model without coordinates the only count is the compiler's guess. For 69 of 152 memories that was not the true count, mostly where some kind of noise is missing. The warning named the guess, and a user who then stated it was confirmed. It no longer names it.
+
 ## The clock
 
 `rate` counted the model's rounds, even beside stated ones. With links in every fourth round, 49 rounds are 13 of the model's, and the clock ran 3.8 times too fast.

@@ -13,7 +13,7 @@ import sinter
 
 from seamgrid import _core
 from seamgrid._history import History
-from seamgrid._points import EARLIER_SPLITTING, Point, Runs, grouped
+from seamgrid._points import EARLIER_SPLITTING, UNCHECKED_ROUNDS, Point, Runs, grouped
 from seamgrid._sources import Source, check_independent, read_source
 
 _OURS = re.compile(r"(?P<rule>seamgrid-[a-z]+)-(?P<version>[0-9])\b(?P<suffix>.*)")
@@ -110,8 +110,11 @@ def _counted(rows: Sequence[sinter.TaskStats], history: History, experiment: str
     return replace(_total([Point.from_row(row) for row in rows]), history=history, experiment=experiment)
 
 
-def read_points(paths: Sequence[Path]) -> list[Point]:
-    """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file."""
+def read_points(paths: Sequence[Path], *, trust_rounds: bool = False) -> list[Point]:
+    """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file.
+
+    With `trust_rounds`, a point's `unchecked_rounds` become its `rounds`, so it joins one that had those.
+    """
     sources = [read_source(path) for path in paths]
     _check_names(sources)
     check_independent(sources)
@@ -132,9 +135,14 @@ def read_points(paths: Sequence[Path]) -> list[Point]:
             estimates, lambda point: (point.strong_id, EARLIER_SPLITTING in point.decoder)
         ).values()
     ]
+
+    def as_shown(point: Point) -> Point:
+        return point.with_rounds_trusted() if trust_rounds else point
+
     points = []
-    for alike in grouped([*counted, *pooled], _experiment).values():
+    for alike in grouped([*counted, *pooled], lambda point: _experiment(as_shown(point))).values():
         # One user's rows of different ids are different tasks, however alike their metadata.
-        distinct_users = len({point.metadata.get("user") for point in alike}) == len(alike)
-        points += [_total(alike)] if len(alike) > 1 and distinct_users else alike
+        origins = {(point.metadata.get("user"), UNCHECKED_ROUNDS in point.metadata) for point in alike}
+        shown = list(map(as_shown, alike))
+        points += [_total(shown)] if 1 < len(alike) == len(origins) else shown
     return points

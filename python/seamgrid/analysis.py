@@ -401,9 +401,7 @@ def main() -> None:
     try:
         if arguments.after_sweep:
             return _after_sweep(first)
-        points = read_points(arguments.results)
-        if arguments.trust_rounds:
-            points = [point.with_rounds_trusted() for point in points]
+        points = read_points(arguments.results, trust_rounds=arguments.trust_rounds)
         analysis = Analysis(points, arguments.x)
         is_own = first.is_dir() and not others and os.access(first, os.W_OK)
         out = arguments.out or (first if is_own else Path()) / "analysis"

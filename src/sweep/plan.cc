@@ -116,6 +116,21 @@ std::shared_ptr<const SimulatedDevice> with_windows(std::shared_ptr<const Simula
   return std::make_shared<const SimulatedDevice>(std::move(changed));
 }
 
+/// Unchecked rounds make another point. Throws `Error` if the results have it with those rounds trusted, as
+/// 0.4.0 did, since all its shots would be drawn again.
+void refuse_to_recount(const std::set<std::string>& known, const StreamEntry& entry, SweepPoint point) {
+  point.metadata.erase("unchecked_rounds");
+  point.metadata["rounds"] = *entry.stated_rounds;
+  if (!known.contains(strong_id_of(point.experiment, point.metadata)) &&
+      !known.contains(point.without_length().strong_id))
+    return;
+  throw Error(
+      "the results have shots of {} with rates for {} rounds, which the file doesn't confirm. If that number "
+      "is right, add `trust_rounds = true` to go on with them. If not, those rates per round are wrong: "
+      "correct it, and start new results",
+      entry.file_label, *entry.stated_rounds);
+}
+
 }  // namespace
 
 std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache& cache,
@@ -191,6 +206,8 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
 
 void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries) {
   for (auto& [entry, device, shot_length, point] : entries) {
+    if (entry.has_unchecked_rounds && !known.contains(point.strong_id))
+      refuse_to_recount(known, entry, point);
     const auto former =
         std::ranges::find_if(point.former_ids, [&](const auto& id) { return known.contains(id); });
     if (former != point.former_ids.end()) point.replaces = *former;
@@ -210,10 +227,10 @@ std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, c
     for (uint32_t i = 0; i < entry.count; ++i) {
       const StreamName name{entry.user, fmt::format("sweep-{}-{}", identity.tag, plans.size())};
       const uint32_t place = places[point.strong_id]++;
-      plans.push_back(
-          {name, {entry, device, shot_length, identity.noise_key(point.strong_id, place)}, point.strong_id});
+      StreamPlan plan{entry, device, shot_length, identity.noise_key(point.strong_id, place)};
       // Noise goes by the round, and a cursor can't say where any number of seals have moved the shots to.
-      plans.back().plan.resumable = run.failures.per_point != 0 && shot_length != kEndless;
+      plan.resumable = run.failures.per_point != 0 && shot_length != kEndless;
+      plans.push_back({name, std::move(plan), point.strong_id});
       tallies.open_streams.push_back({identity.tag, name, point.strong_id, place});
     }
   }

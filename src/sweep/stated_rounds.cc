@@ -131,9 +131,9 @@ std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const S
     // The model's layers are then a guess, so a circuit's measurements count for more.
     const Round own = repeats != 0 ? repeats : device.model.source_length();
     if (stated == own) return std::nullopt;
-    return doubt(stated,
-                 fmt::format("its {} suggest {}, and its detectors lack coordinates in space and time",
-                             repeats != 0 ? "measurements" : "errors", own));
+    // Naming the guess would invite the user to state it, and it is often one too high.
+    const std::string hint = repeats != 0 ? fmt::format("its measurements suggest {}, and ", repeats) : "";
+    return doubt(stated, hint + "its detectors lack coordinates in space and time");
   }
   bool is_confirmed = true;
   bool is_ruled_out = true;

@@ -1,7 +1,9 @@
 """The rounds that a workload states for a Stim file are checked against the file."""
 
+import json
 import random
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,10 +11,10 @@ import sinter
 import stim
 
 from floquet import floquet
-from harness import seamgrid
+from harness import release, seamgrid
 from noisy_circuits import MEMORIES
-from seamgrid import collect
-from seamgrid.circuits import error_model
+from seamgrid import Model, collect
+from seamgrid.circuits import error_model, modular_memory
 from sweeping import Sweep
 
 
@@ -184,6 +186,40 @@ def test_unconfirmed_rounds_give_no_rate_per_round_until_the_user_insists(
     points = Sweep(tmp_path, {**entry, "trust_rounds": True}).run(None, "--plots=false")["points"]
     (trusted,) = (each for each in points if each["rounds"] == rounds)
     assert trusted["per_round"] == pytest.approx(trusted["per_shot"] / rounds, rel=0.5)
+
+
+def test_a_point_that_has_rates_per_round_is_not_counted_again_without_them(tmp_path: Path) -> None:
+    memory(10).to_file(tmp_path / "file")
+    entry = {"circuit": "file", "rounds_per_shot": 11, "max_shots": 100}
+    sweep = Sweep(tmp_path, entry)
+    words = ["sweep", sweep.workload, "--out", sweep.out, "--plots=false"]
+    subprocess.run([release("c5f07634") / ".venv" / "bin" / "seamgrid", *words], check=True)
+    refused = seamgrid(*words, check=False)
+    assert refused.returncode == 1
+    assert "add `trust_rounds = true` to go on with them" in refused.stderr
+    sweep = Sweep(tmp_path, {**entry, "trust_rounds": True, "max_shots": 150})
+    assert [(each["rounds"], each["shots"]) for each in sweep.run(None, "--plots=false")["points"]] == [
+        (11, 150)
+    ]
+
+
+def test_an_analysis_that_insists_adds_up_the_shots_of_both_points(tmp_path: Path) -> None:
+    memory(10).to_file(tmp_path / "file")
+    for trusts, shots in (False, 300), (True, 200):
+        entry = {"circuit": "file", "rounds_per_shot": 11, "trust_rounds": trusts, "max_shots": shots}
+        (sweep := Sweep(tmp_path, entry)).run(None, "--plots=false")
+    (point,) = json.loads(seamgrid("analyze", sweep.out, "--trust_rounds", "--json").stdout)["points"]
+    assert (point["metadata"]["rounds"], point["shots"]) == (11, 500)
+    assert point["per_round"]["high"] < point["per_shot"]["high"] / 10
+
+
+def test_the_warning_names_no_guess_at_an_error_models_rounds(tmp_path: Path) -> None:
+    model = error_model(without_coordinates(modular_memory(distance=3, rounds=9, p_bulk=0.001)))
+    assert Model.from_detector_error_model(model).rounds == 10
+    model.to_file(tmp_path / "file")
+    sweep = Sweep(tmp_path, {"dem": "file", "rounds_per_shot": 9, "max_shots": 1})
+    warning = seamgrid("sweep", sweep.workload, "--check").stderr
+    assert "that you state: its detectors lack coordinates" in warning
 
 
 def test_insisting_lifts_no_refusal(tmp_path: Path) -> None:
