@@ -41,3 +41,6 @@ A newer producer opens after that proof, so its own survey sees at least the sam
 A device's cursor yields to no rival while it opens. Only its producer's fate stops it.
 
 `RacingDevices` runs two to four openers on three or five simulated nodes, with stalled links. It also shows that all can be stopped if the two ends open independently.
+
+Real racers that each brought new noise still all stopped, once in 154 tries of three. The loser deleted a side stream that it had found stale, just as the winner adopted it. The winner then asked the replicas for it for a minute, and failed.
+Now a majority's refusal ends that wait, and a device tries again if its side stream has changed since it looked. A deletion that comes later does no harm, since the program's own replicas keep the model.

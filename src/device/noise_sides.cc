@@ -53,14 +53,24 @@ std::optional<NamedModel> NoiseSides::keep(const Model& noise, const Owner& owne
     model_ids_[side].clear();
     stream_.remove_side(record);
   }
-  if (const std::optional<StreamRecord> old = stream_.find_side(named.side);
-      !old || old->model_id != named.id) {
-    owner.prove_unfenced();
-    if (old) stream_.remove_side(*old);
+  // A rival that has lost may still delete this one, or take its name. So it tries again if that has changed.
+  for (std::optional<StreamRecord> old = stream_.find_side(named.side);;) {
+    if (!old || old->model_id != named.id) {
+      owner.prove_unfenced();
+      if (old) stream_.remove_side(*std::exchange(old, std::nullopt));
+    }
+    try {
+      stream_.create_side(named.side, model);
+      model_ids_[named.side] = named.id;
+      return named;
+    } catch (const Unavailable&) {
+      throw;
+    } catch (const Error&) {
+      const StreamId expected = old.value_or(StreamRecord{}).id;
+      old = stream_.find_side(named.side);
+      if (old.value_or(StreamRecord{}).id == expected) throw;
+    }
   }
-  stream_.create_side(named.side, model);
-  model_ids_[named.side] = named.id;
-  return named;
 }
 
 /// Noise that an earlier release gave this stream keeps the model that it had then.

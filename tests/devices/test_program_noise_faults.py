@@ -1,6 +1,10 @@
 """A program's acknowledged rounds need only its own replicas, whatever noise they name."""
 
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from uuid import uuid4
 
 import pytest
 
@@ -76,4 +80,18 @@ def test_noise_is_set_without_its_side_streams_replicas(make_cluster: MakeCluste
     for node in sorted(others)[:2]:
         cluster.kill(node)
     run = client.open_program(f"run{number}", shot.renewed)
+    assert shot.by_merge(run_shot(run, shot.uses)) == shot.new
+
+
+def test_noise_is_set_though_its_side_stream_goes_meanwhile(cluster_file: Path) -> None:
+    """A device that was replaced as it opened may still delete a side stream that it had found stale."""
+    client, name, shot = seamgrid.Cluster(cluster_file), uuid4().hex, LoudMerges()
+    run = client.open_program(name, shot.renewed)
+    with ThreadPoolExecutor(1) as rival:
+        for step in range(40):
+            deletion = rival.submit(client.delete_stream, f"{name}#noise-0")
+            time.sleep(step / 2000)  # To meet each stage of the deletion.
+            run.set_noise(shot.renewed)
+            deletion.result()
+            run.set_noise(shot.renewed)
     assert shot.by_merge(run_shot(run, shot.uses)) == shot.new

@@ -222,6 +222,10 @@ class CatalogClient::Spread {
   void advance() {
     const Time now = client_.loop_.now();
     if (2 * holders_.size() > replicas_.size()) return finish({});
+    if (2 * refusals_.size() > replicas_.size()) {
+      return finish(std::make_exception_ptr(
+          Error("the stream's replicas refuse its new noise: {}", refusals_.begin()->second)));
+    }
     if (now >= timeout_.deadline)
       return finish(std::make_exception_ptr(Unavailable(
           "no majority of the stream's replicas takes its new noise{}", client_.links_.troubles())));
@@ -237,16 +241,15 @@ class CatalogClient::Spread {
   }
 
   void on_answers(NodeId node, const std::vector<Response>& answers) {
-    const Outcome outcome = answers.empty() ? Outcome::kUnavailable : answers.front().answer.outcome;
-    if (outcome != Outcome::kLacksModel) return end_step(node, outcome);
-    steps_[node] = client_.upload(node, model_, timeout_, [this, node](const wire::Response& uploaded) {
-      end_step(node, uploaded.outcome);
-    });
+    if (answers.empty()) return end_step(node, {.outcome = Outcome::kUnavailable});
+    if (answers.front().answer.outcome != Outcome::kLacksModel) return end_step(node, answers.front().answer);
+    steps_[node] = client_.upload(node, model_, timeout_, std::bind_front(&Spread::end_step, this, node));
   }
 
-  void end_step(NodeId node, Outcome outcome) {
+  void end_step(NodeId node, const wire::Response& answer) {
     busy_.erase(node);
-    if (outcome != Outcome::kDone) return;
+    if (answer.outcome == Outcome::kRefused) refusals_[node] = answer.reason;
+    if (answer.outcome != Outcome::kDone) return;
     holders_.insert(node);
     timer_->set(client_.loop_.now());
   }
@@ -266,6 +269,7 @@ class CatalogClient::Spread {
   std::map<NodeId, Pending> steps_;
   std::set<NodeId> busy_;
   std::set<NodeId> holders_;
+  std::map<NodeId, std::string> refusals_;
 };
 
 struct CatalogClient::Upload {
