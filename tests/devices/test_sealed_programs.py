@@ -37,14 +37,17 @@ with seamgrid.Cluster(file).open_program(name, seamgrid.Program(blocks, after=af
 class Stream:
     def __init__(self, file: Path, texts: dict[str, str] = TEXTS) -> None:
         self.file, self.name, self.texts = file, uuid.uuid4().hex, texts
+        self.needs_word = False
         self.program = seamgrid.Program(
             {k: stim.Circuit(text) for k, text in texts.items()}, after=AFTER, core=3
         )
 
     def open(self) -> seamgrid.ProgramRun:
-        return seamgrid.Cluster(self.file).open_program(self.name, self.program, is_same_program=True)
+        client = seamgrid.Cluster(self.file)
+        return client.open_program(self.name, self.program, is_same_program=self.needs_word)
 
     def run_old_release(self, path: list[str], ending: str) -> None:
+        self.needs_word = path[-1] == "end" or "seal" in ending  # A shot under way tells its program.
         given = json.dumps([str(self.file), self.name, self.texts, AFTER, path, ending])
         subprocess.run([release("c689fd7a") / ".venv/bin/python", "-c", OLD_RUN, given], check=True)
 
