@@ -114,9 +114,9 @@ void Core::use_model(const Model& model, const std::function<void(Converter&)>& 
 
 bool Core::knows_end() {
   if (is_dropping_ && line_->drop_unsaved()) {
+    is_dropping_ = false;  // The end is known even if the converter refuses to seal there.
     outbox_->seal_saved();
     awaited_seal_ = outbox_->next();
-    is_dropping_ = false;
   }
   return !is_dropping_;
 }

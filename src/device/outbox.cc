@@ -133,8 +133,10 @@ void Outbox::cut() {
 }
 
 void Outbox::seal() {
+  const bool was_mid_shot = next_.round_in_shot != 0;
   converter_.give_held_rounds(*this);
-  open_.sealed = next_.round_in_shot != 0;
+  // Those rounds may finish the shot. They keep the mark, for which nodes that have no room still take them.
+  open_.sealed = was_mid_shot || next_.round_in_shot != 0;
   next_ = open_.end();
   converter_.forget_from(next_.round);
   send();

@@ -103,6 +103,8 @@ void ProgramRun::set_noise(const Program& program) {
   core_->with_converter<ProgramConverter>(
       [&](auto& converter) { converter.check_suits_shot(program.noise_.get()); });
   use_noise(program);
+  // Some may have waited for the shot's own noise.
+  core_->convert_again<ProgramConverter>(std::mem_fn(&ProgramConverter::give_ready_rounds));
 }
 
 void ProgramRun::use_noise(const Program& program) {

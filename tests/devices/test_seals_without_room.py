@@ -3,7 +3,7 @@
 import functools
 import subprocess
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -101,6 +101,65 @@ def test_a_programs_seal_keeps_its_acknowledged_blocks(
     check_is_as_in_process(run, acknowledged)
     with pytest.raises(seamgrid.Error, match="was sealed"):  # The latest block was dropped.
         run.outcome(1)
+
+
+@functools.cache
+def long_ending(readout: float = 0.01) -> dict[str, stim.Circuit]:
+    """The last block takes several batches. Its padding makes their notes outgrow a small limit."""
+
+    def check(earlier: str, chance: float) -> stim.Circuit:
+        detector = f"DETECTOR(0, 0) rec[-1] {earlier} \n SHIFT_COORDS(0, 1)"
+        return stim.Circuit(f"X_ERROR(0.01) 0 1 \n MPP({chance}) Z0*Z1 \n {detector}")
+
+    last = "M(0.01) 0 1 \n DETECTOR(0, 0) rec[-1] rec[-2] rec[-3] \n OBSERVABLE_INCLUDE(0) rec[-1] \n MPAD"
+    return {
+        "start": check("", readout) + check("rec[-2]", readout) * 9,
+        "end": check("rec[-2]", 0.01) * 30_000 + stim.Circuit(last + " 0" * 5_000_000),
+    }
+
+
+@pytest.mark.parametrize("then", ["seals", "is reopened", "kills a check", "is reopened with a dead check"])
+def test_a_seal_finishes_the_shot_whose_last_block_was_acknowledged(
+    make_cluster: Callable[..., Cluster], then: str
+) -> None:
+    cluster, blocks = make_cluster(1, "--units", 1), long_ending()
+    program = seamgrid.Program(blocks, after={"start": ["end"]}, core=32_000, buffer=10)
+    dead = program.with_noise({"start": long_ending(0.5)["start"]}) if "check" in then else program
+    limit(cluster, 500)
+    client = seamgrid.Cluster(cluster.file)
+    run, twin = client.open_program("run", dead, when_full="raise"), program.open()
+    run.set_noise(program)  # The side stream stays, for which there would be no room later.
+    limit(cluster, 1)
+    for name, block in blocks.items():
+        bits = np.zeros(block.num_measurements, bool)
+        bits[:30_000] = np.random.default_rng(1).random(len(bits[:30_000])) < 0.01
+        run.append(name, bits)
+        twin.append(name, bits)
+    with pytest.raises(seamgrid.Error, match=NO_ROOM):
+        run.flush(TIMEOUT)
+    assert (run.position, run.acknowledged) == ((1, 0), (0, 2))
+    if "reopened" in then:
+        run = client.open_program("run", dead, when_full="raise")
+        with pytest.raises(seamgrid.Error, match=NO_ROOM) if dead is program else nullcontext():
+            run.flush(TIMEOUT)
+    elif then == "kills a check":
+        run.set_noise(dead)
+    if dead is not program:
+        with pytest.raises(seamgrid.Error, match="within a shot"):
+            run.seal(TIMEOUT)
+        run.set_noise(program)
+        with pytest.raises(seamgrid.Error, match=NO_ROOM):
+            run.flush(TIMEOUT)
+    run.seal(TIMEOUT)
+
+    def read_all(each: seamgrid.ProgramRun) -> object:
+        each.close(TIMEOUT)
+        updates = list(each)
+        assert updates[-1].completes_shot
+        assert not updates[-1].sealed
+        return np.concatenate([update.edges for update in updates]).tolist(), updates[-1].outcomes
+
+    assert read_all(run) == read_all(twin)
 
 
 def test_nodes_of_c5f07634_refuse_that_seal_until_they_are_upgraded(tmp_path: Path) -> None:

@@ -232,3 +232,21 @@ def test_a_run_that_is_reopened_with_other_dead_checks_takes_no_block(cluster_fi
     run.append("end", [0] * 3)
     run.close()
     assert list(run)[-1].completes_shot
+
+
+@pytest.mark.parametrize("ending", ["seal", "close"])
+def test_a_run_that_is_reopened_with_other_dead_checks_seals_with_no_such_noise(
+    cluster_file: Path, ending: str
+) -> None:
+    """The rounds that a seal gives would choose the noise of the shot's whole last window."""
+    (well, dead), client, name = well_and_dead(), Cluster(cluster_file), uuid.uuid4().hex
+    with client.open_program(name, dead) as run:
+        run.append("start", [0] * 4)
+        run.append("idle", [0] * 20)
+    run = client.open_program(name, well)
+    with pytest.raises(Error, match='"idle" within a shot'):
+        getattr(run, ending)()
+    assert run.position == (0, 2)
+    run.set_noise(dead)
+    run.close()
+    assert sum(update.rounds for update in run) == 12

@@ -14,4 +14,7 @@ If no majority does, `seal` raises an error and loses nothing. Falling back to t
 
 **`outcome`** must not give a held block's value for a later block that was dropped. The prototype withheld it for every held block. The converter now remembers where each observable's latest block ended.
 
+**The shot's last block** was still cut short, as a tester found. A block is acknowledged with its first batch, and the seal took the state for one in mid-shot: 30,010 of 30,011 rounds came, and no outcome.
+The seal now gives all of such a block. Its batch finishes the shot, but keeps the mark of a seal, so that the nodes take it. Not counting the last block as acknowledged would have been shorter, but an ending without rounds of its own would still have cost the block before it one.
+
 **Test:** `tests/devices/test_seals_without_room.py`, `SealOfAHopelessShot`, and the script of this name.

@@ -28,6 +28,10 @@ For `set_noise` to do so would give stored streams other edges, and break its pr
 | Refuse such an opening | A caller who has lost the noise could then neither read nor seal her stream. |
 | **Keep a hash of each block's free edges in the shot's state** | Chosen. `set_noise` and `append` both compare with it. So any noise opens the run, and only the shot's own adds to it. |
 
+**A seal was a way round it,** as a tester found. A run was reopened with its first noise and sealed. The seal's few rounds named that noise, and so chose it for the whole window: 76 of 300 outcomes were wrong, for 6 with the shot's own noise, and none was marked.
+Now `seal` and `close` refuse too, and the rest of a block that was cut by a crash waits for the right noise. Any noise with the same dead checks will do.
+The seal could instead go on naming the last batch's model, and need no refusal. But the run would then have to switch its noise inside the seal, which may wait for the catalog, and it lacks that model's choices of observables.
+
 **What remains.** A shot that an earlier release began has no hashes for its earlier blocks. Noise that moves a check between sound and nearly dead, as from 0.001 to 0.3, is taken, and serves the window's earlier rounds as the manual says.
 
 **Tests:** `tests/devices/test_soft_refusals.py`, and the script in `tests/bugs/replaced`, which now accepts the refusal. Both fail at c5f07634.

@@ -19,6 +19,14 @@ struct State {
   SG_FIELDS(fingerprint, taken, path, round, parities, sweep_bits, held, tape, has_best_effects, dead_checks)
 };
 
+/// A block whose dead checks aren't those that it had.
+std::optional<uint32_t> changed_block(const std::map<uint32_t, uint64_t>& had, const DeadChecks& now) {
+  for (const auto& [block, before] : had) {
+    if (now[block] != before) return block;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ProgramConverter::ProgramConverter(std::shared_ptr<const CompiledProgram> program)
@@ -49,14 +57,12 @@ void ProgramConverter::check(BlockId block, const Measurements& piece) const {
 }
 
 void ProgramConverter::check_suits_shot(const NewNoise* noise) const {
-  for (const auto& [block, before] : shot_.dead_checks) {
-    if (dead_checks(noise)[block] == before) continue;
-    throw Error(
-        "noise can't kill or heal a check of block \"{}\" within a shot. Finish or seal the shot with the "
-        "noise "
-        "that it had, or give the dead check a block of its own",
-        order_.names[block]);
-  }
+  const std::optional<uint32_t> block = changed_block(shot_.dead_checks, dead_checks(noise));
+  if (!block) return;
+  throw Error(
+      "noise can't kill or heal a check of block \"{}\" within a shot. Set the noise that the shot had until "
+      "it is finished or sealed, or give the dead check a block of its own",
+      order_.names[*block]);
 }
 
 void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& outbox) {
@@ -76,7 +82,7 @@ void ProgramConverter::append(BlockId block, const Measurements& piece, Outbox& 
 }
 
 void ProgramConverter::give_ready_rounds(Outbox& outbox) {
-  if (shot_.taken == 0) return;
+  if (shot_.taken == 0 || changed_block(shot_.dead_checks, dead_checks(noise_.get()))) return;
   const bool ends_shot = order_.ends_shot(shot_.path.back());
   const uint64_t held_back = ends_shot ? 0 : program_->cover.reach.after;
   for (uint64_t left = order_.rounds_in(shot_.path) - shot_.round; left > held_back; left--) {
@@ -168,6 +174,13 @@ void ProgramConverter::convert(BlockPathView guessed, bool is_last, Outbox& outb
 }
 
 void ProgramConverter::give_held_rounds(Outbox& outbox) {
+  check_suits_shot(noise_.get());  // These rounds choose the noise of their whole window.
+  // A saved state may lie within the shot's last block, which then needs nothing more.
+  if (shot_.taken != 0 && order_.ends_shot(shot_.path.back())) {
+    for (uint64_t left = order_.rounds_in(shot_.path) - shot_.round; left > 0; left--)
+      convert({}, left == 1, outbox);
+    return forget_shot();
+  }
   // The last rounds need some graph, though their edges onwards will end in the boundary.
   BlockPath guessed;
   for (BlockId last = shot_.taken == 0 ? 0 : shot_.path.back();
