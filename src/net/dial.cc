@@ -32,7 +32,7 @@ struct Dial::State : std::enable_shared_from_this<State> {
   };
 
   State(asio::io_context& io, std::string host, Done done)
-      : gap(io), host(std::move(host)), done(std::move(done)) {}
+      : io(io), gap(io), host(std::move(host)), done(std::move(done)) {}
 
   void try_next() {
     Candidate& next = turns.emplace_back(std::move(turns.front()));
@@ -50,7 +50,23 @@ struct Dial::State : std::enable_shared_from_this<State> {
                           });
     gap.expires_after(std::chrono::milliseconds(kLeastGapMs + random_id() % kSpreadMs));
     gap.async_wait([weak = weak_from_this()](std::error_code cancelled) {
-      if (const auto self = weak.lock(); self && !cancelled && !self->turns.empty()) self->try_next();
+      const auto self = weak.lock();
+      if (!self || cancelled || self->turns.empty()) return;
+      self->try_next();
+      self->look_again();
+    });
+  }
+
+  /// The addresses that it began with were remembered, and the host may have moved since.
+  void look_again() {
+    const Address address{host, turns.front().endpoint.port()};
+    lookup.emplace(io, address, [this](std::error_code, const Lookup::Endpoints& found) {
+      const size_t known = turns.size();
+      for (const tcp::endpoint& each : found) {
+        const auto has_it = [&](const Candidate& turn) { return turn.endpoint.address() == each.address(); };
+        if (std::ranges::none_of(turns, has_it)) turns.push_front({each});
+      }
+      if (turns.size() > known) try_next();
     });
   }
 
@@ -63,10 +79,13 @@ struct Dial::State : std::enable_shared_from_this<State> {
     if (!error && turns.size() > 1) prefer_address(host, to.address());
     turns.clear();
     gap.cancel();
+    lookup.reset();
     std::exchange(done, nullptr)(error, std::move(socket));  // This may destroy the dial.
   }
 
+  asio::io_context& io;
   asio::steady_timer gap;
+  std::optional<Lookup> lookup;
   const std::string host;
   Done done;
   std::deque<Candidate> turns;  ///< The next to try is in front. Empty once the dial has ended.

@@ -18,8 +18,8 @@ class Dialling : public testing::Test {
  protected:
   tcp::acceptor listen() { return {io_, {asio::ip::address_v4::loopback(), 0}}; }
 
-  void dial(const Lookup::Endpoints& endpoints) {
-    dial_.emplace(io_, "host", endpoints, [this](std::error_code error, tcp::socket socket) {
+  void dial(const Lookup::Endpoints& endpoints, const std::string& host = "127.0.0.1") {
+    dial_.emplace(io_, host, endpoints, [this](std::error_code error, tcp::socket socket) {
       error_ = error;
       if (!error) reached_ = socket.remote_endpoint();
     });
@@ -80,6 +80,15 @@ TEST_F(Dialling, FindsANodeThatReturnsBesideASilentAddress) {
   returning.listen();
   finish();
   EXPECT_EQ(reached_, returning.local_endpoint());
+}
+
+TEST_F(Dialling, FollowsAHostThatHasMoved) {
+  tcp::acceptor before = listen();
+  lose_packets(before.native_handle());
+  const tcp::acceptor now(io_, {asio::ip::make_address("127.0.0.2"), before.local_endpoint().port()});
+  dial({before.local_endpoint()}, "127.0.0.2");
+  for (int step = 0; step < 20 && !error_; ++step) io_.run_one();
+  EXPECT_EQ(reached_, now.local_endpoint());
 }
 
 TEST_F(Dialling, NeedsNoRetryOfTcpsOnceTheLinkHeals) {
