@@ -103,6 +103,12 @@ void check_fetched(const Path& results, uint32_t number, const std::string& id, 
   }
 }
 
+/// Whether `record` is a job's, and its count may hold shots of the run after it, or lack some. Another job
+/// can only have gone on from these results, and it keeps their shots apart from its own.
+bool may_share_count(const nlohmann::ordered_json& record, const nlohmann::ordered_json& next) {
+  return record.contains("job") && next.value("job", record["job"]) == record["job"];
+}
+
 int run(const Arguments& arguments) {
   const Path& results = arguments.results;
   const Tallies tallies = StoredTallies(results / kTalliesFile).tallies();
@@ -114,7 +120,7 @@ int run(const Arguments& arguments) {
     const RunIdentity identity{record.at("seed"), record.at("run")};
     const Tally counted = own.contains(identity.label()) ? own.at(identity.label()).counted : Tally();
     const uint64_t failure = arguments.failure - std::exchange(earlier, earlier + counted.errors);
-    if (record.contains("job") && &record != &runs.back())
+    if (identity.number < runs.size() && may_share_count(record, runs[identity.number]))
       check_fetched(results, identity.number, id, earlier);
     if (failure > counted.errors) continue;
     StatusLine status;

@@ -26,6 +26,20 @@ Json if_finite(double seconds) {
   return std::isfinite(seconds) ? Json(std::round(seconds * 10) / 10) : Json();
 }
 
+/// After a restore, `take_count` may give all of a point's shots to `run`. This gives the `prior` runs theirs
+/// back. Otherwise the next fetch would find that the results lack them, and add them again.
+void return_prior_shots(const Tallies& prior, const RunIdentity& run, Tallies& tallies) {
+  for (const auto& [strong_id, prior_runs] : prior.own) {
+    for (const auto& [label, shots] : prior_runs) {
+      if (shots.counted.shots == 0) continue;
+      OwnShots& runs = tallies.own.at(strong_id);
+      if (runs.at(label).counted.shots != 0) continue;
+      runs[label].counted = tallies.points.at(strong_id).with_rivals_named(shots.counted);
+      runs[run.label()].counted = runs[run.label()].counted.since(runs[label].counted);
+    }
+  }
+}
+
 std::string progress_line(const JobRecord& job, const JobProgress& progress) {
   const JobRun& run = job.current();
   if (run.state != RunState::kRunning || progress.points.empty())
@@ -236,13 +250,15 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
     const JobRun& run = job.runs[number - 1];
     RunResults results = results_now(job, run);
     const JobPlan plan = read_plan(run, reader());
-    had_more = tallies.take_count({.seed = plan.seed, .number = prior.count() + number}, results.tallies);
+    const RunIdentity identity{.seed = plan.seed, .number = prior.count() + number};
+    had_more = tallies.take_count(identity, results.tallies);
+    return_prior_shots(prior.counted(), identity, tallies);
     if (number > known.size()) {
       Json record = Json::parse(plan.record);
       record.update({{"job", id},
                      {"tag", std::to_string(run.tag)},
                      {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
-      if (prior.count() + number == 1) out.write_tallies(tallies);  // It creates run.json.
+      if (identity.number == 1) out.write_tallies(tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
     out.write_tallies(tallies);

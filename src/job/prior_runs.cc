@@ -69,11 +69,9 @@ void PriorRuns::write_to(OutDirectory& out, Tallies& into) const {
     for (const auto& [label, shots] : prior.own_of(strong_id))
       sum += shots.counted.since(std::exchange(into.own[strong_id][label].counted, shots.counted));
   }
-  const size_t known = out.runs().size();
-  if (known >= count()) return;
-  // The runs come first, since nothing can go on from tallies that have a run which run.json lacks.
-  if (known == 0) out.write_tallies({});
-  for (size_t i = known; i < count(); ++i) out.add_run(Json::parse(records[i]), workloads.at(i));
+  // The runs come first, since nothing can go on from tallies that have a run which run.json lacks. And no
+  // tallies are written without these shots, or a fetch that is cut short would pass for the latest count.
+  for (size_t i = out.runs().size(); i < count(); ++i) out.add_run(Json::parse(records[i]), workloads.at(i));
 }
 
 }  // namespace seamgrid

@@ -1,11 +1,12 @@
 """A job goes on from a directory of results, as another sweep into that directory would."""
 
 import json
+import resource
 import shutil
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, wait_until
+from harness import Cluster, seamgrid, wait_until
 from jobs import Job, counts
 from sweeping import SMALL, Sweep
 
@@ -87,3 +88,61 @@ def test_it_goes_on_with_an_estimate(cluster: Cluster, tmp_path: Path) -> None:
     local.run(None, "--plots=false")
     assert estimate(sweep) == estimate(local)
     assert 0 < added == estimate(sweep)[0] - before
+
+
+def test_a_fetch_that_runs_out_of_room_leaves_no_tallies_without_the_earlier_runs_shots(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """examples/slurm.sh goes on from whichever tallies were written last."""
+    room = 50_000
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 100})
+    sweep.workload.write_text(f"#{' ' * room}\n{sweep.workload.read_text()}")
+    sweep.run(None, "--plots=false")
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 300}), "--after", sweep.out)
+    shutil.rmtree(sweep.out)
+    cut_short = seamgrid(
+        *("job", "fetch", job.id, "--out", sweep.out, "--cluster", cluster.file),
+        check=False,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (room, room)),
+        restore_signals=False,
+    )
+    assert "too large" in cut_short.stderr
+    assert not (sweep.out / "tallies.json").exists()
+    job.finish()
+    assert sweep.shots() == 300
+
+
+def test_its_failures_are_explained_without_the_earlier_jobs_report(cluster: Cluster, tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 100}, seed=1)
+    (point,) = Job(cluster, sweep).finish()["points"]
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 200}, seed=1), "--after", sweep.out)
+    job.finish()
+    elsewhere = tmp_path / "elsewhere"
+    cluster.run("job", "fetch", job.id, "--out", elsewhere, "--plots=false")
+
+    def explained(results: Path, failure: int) -> str:
+        seamgrid("explain", results, "--failure", failure)
+        (shot,) = results.glob(f"failed_shots/*-failure{failure}.json")
+        return shot.read_text()
+
+    for failure in (point["errors"], point["errors"] + 1):
+        assert explained(elsewhere, failure) == explained(sweep.out, failure)
+
+
+def test_earlier_shots_count_once_though_a_restore_has_changed_a_run(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 100}, seed=1)
+    sweep.run(None, "--plots=false")
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 200}, seed=1), "--after", sweep.out)
+    job.finish()
+    # As if it had been fetched before a restore, when the job's first run had got further.
+    tallies = json.loads((sweep.out / "tallies.json").read_text())
+    (own,) = tallies["own"].values()
+    own["1.2"]["counted"] |= {"shots": 199, "errors": 90}
+    (sweep.out / "tallies.json").write_text(json.dumps(tallies))
+
+    cluster.run("job", "extend", job.id, Sweep(tmp_path, {**SMALL, "max_shots": 300}, seed=1).workload)
+    for _ in range(2):
+        report = job.finish()
+        assert {row.strong_id: (row.shots, row.errors) for row in sweep.stats()} == counts(report)
