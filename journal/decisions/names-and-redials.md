@@ -53,7 +53,32 @@ Connections that five nodes accepted in 12 s, etcd's and the commands' included,
 | Each link limited to 500 kbit/s, with a queue of 300 ms | 145 (154), 152 (166) | 155 (234) |
 | 200 kbit/s, with a queue of 4 kB | 253 (277) | 204 (332) |
 
-Random loss wasn't tried, since this kernel lacks `netem`.
+## A second look
+
+Five nodes and 20 streams on four cores, at a load of 80 to 90. The longest lag beyond each outage, in seconds, from one job for each program:
+
+| Outage | 0.4.0 | Chosen |
+|---|---|---|
+| 0.37 | 0.36, 0.32 | 0.32, 0.27 |
+| 0.6 | 0.22, 0.23, 0.07 | 0.06, 0.06, 0.06 |
+| 1.0 | 0.56 | 0.28 |
+| 1.4 | 0.10, 0.14 | 0.21, 0.26 |
+| 2.0 | 0.93 | 0.27 |
+
+So the loss at 0.6 s didn't repeat, and neither did the 4.01. At 1.4 s TCP's own retry comes at a lucky moment, while the last of the links waits for its dial's next attempt.
+Shorter gaps would win that 0.1 s. They weren't tried, since an attempt lasts only one gap, and so would never succeed on a round trip that is longer.
+
+nftables then dropped packets between the nodes at random, for 15 s of a job's 20. No round was wrong or missing. Each figure is one run.
+
+| Loss | p99 and longest lag in ms, 0.4.0 | Chosen | Connections accepted, 0.4.0 | Chosen |
+|---|---|---|---|---|
+| 2% | 17, 54 | 18, 79 | 81 | 82 |
+| 5% | 68, 198 | 122, 326 | 78 | 81 |
+| 10% | 229, 473 | 264, 606 | 91 | 82 |
+| 20% | 6,357, 7,973 | 1,679, 2,616 | 190 | 227 |
+
+**A name that moves.** With every node's name moved and the old address silent, an open stream went on after 4.87 s, where 0.4.0 took 1.84. The dial kept to the remembered address until its link hung up.
+So a dial that gets no answer now asks the name book again at each attempt, and adds what is new. The stream then went on after 1.93 s. Waiting a moment for fresh addresses before each dial would have put a slow name server on every link's path.
 
 ## What was rejected, without being built
 
