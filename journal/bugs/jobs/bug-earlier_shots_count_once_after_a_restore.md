@@ -14,7 +14,7 @@
 
 | Fault | Fix |
 |---|---|
-| A fetch into a new directory first wrote empty tallies. Kills at 14 of its 28 renames left them there, and so did a full disk. By its choice of the newest tallies, `examples/slurm.sh` would have gone on from nothing. | No tallies are written before they have the prior shots. |
+| A fetch into a new directory first wrote empty tallies. Kills at 14 of its 28 renames left them there, and so did a limit on files' sizes. By its choice of the newest tallies, `examples/slurm.sh` would have gone on from nothing. | No tallies are written before they have the prior shots. |
 | `explain` wanted the report of each job's run but the last. A new directory lacks the prior runs' reports, so it refused every failure, and advised a new directory. | It needs none where one job's runs end and another's begin. It still refuses in a new directory if an earlier job had several runs. |
 
 Both have tests in `tests/job/test_job_after_results.py`.
