@@ -56,8 +56,23 @@ Each needs a round's other holders to be silent or old too, so the faults make a
 | `recover --yes` while the other holder is away | Remains | It is the order to go on without that node. It names the streams. |
 | The snapshot includes a cluster file without the key | Remains | The node runs as by default. |
 
-One more has no proof, and wasn't cured. The witness and the stamps follow the journal, and etcd's own writes reach neither. So a snapshot from the last second before a stop may pass for current, and lack a change of the catalog.
-If the nodes that resume first all lack it, it is lost. The rounds of a stream that was opened then stay in the other holder's journal, and `recover` brings them back.
+## A snapshot from the last second
+
+The witness and the stamps follow the journal, and etcd's own writes reach neither. So a snapshot from the last second before a stop may lack a change of the catalog, though no peer remembers a later stamp.
+If the nodes that resume first all lack the change, it is lost.
+
+**A wrong guess.** That waiting for all nodes cured this for a disk that `restore` has marked. On three real nodes, a confirmed `user limit` was lost in one of five tries, and nothing said so.
+The old disk had waited 11 s beside a laggard. So when the other holder came, the 10 s after which every member resumes were over, and those two made a quorum first.
+
+| Seeds of 100 that lose a change, with snapshots 0.1 to 0.9 s old | Suspect disks | `resume = "all"`, after a reboot |
+|---|---|---|
+| At first | 43 | 49 |
+| The 10 s count from when all have answered | 10 | 8 |
+| Also, intact disks resume before suspect ones, whatever their revisions | 0 | 8 |
+
+Revisions alone can't choose, since a node saves its copy of the catalog up to 2 s late. But a quorum of intact disks has every write.
+So the loss remains only where nothing marks the disk as suspect. That has no proof: comparing the members' Raft logs would end it under `resume = "all"`.
+The rounds of a stream that was opened in that second stay in the other holder's journal, and `recover` brings them back.
 
 ## `recover` looks again
 
@@ -74,7 +89,7 @@ Both simulators roll a minority's disks back to when no running peer could tell.
 | The log's, `Simulation/UnseenRollbacks` | Seed 5 loses rounds | 0 of 300 seeds fail | 0 of 300 |
 | The catalog's, `CatalogSimulation/UnseenRollbacks` | 300 of 300 fail | 0 of 300 | 0 of 300 |
 
-The catalog's snapshots are at least 2 s old, so they leave out the last case above.
+Those snapshots are at least 2 s old. `ASuspectDiskFromTheLastSecondLosesNoChange` has younger ones.
 On real nodes: `a_rolled_back_disk_loses_no_round`, `a_rolled_back_machine_loses_no_round_if_all_must_resume` and `recover_ends_though_a_node_starts_meanwhile`.
 Tests that need two histories now roll the disks back and then remove the witnesses, as a reboot would.
 

@@ -285,8 +285,10 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   if (own.running || !can_vote(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
     return wait_for_quorum(seen);
   }
-  if (const std::vector<NodeId> awaited = yet_to_confirm(seen, self_); !awaited.empty())
+  if (const std::vector<NodeId> awaited = yet_to_confirm(seen, self_); !awaited.empty()) {
+    all_lost_since_.reset();  // The node that comes last must have its turn among the freshest.
     return wait_for_confirmation(seen, awaited);
+  }
   // A voter that has heard too few of its own neighbours stays stopped, and so counts as a spare would.
   const size_t compared = std::ranges::count_if(seen.answers, [&](const auto& answer) {
     const auto& [peer, report] = answer;
@@ -322,11 +324,15 @@ bool MembershipRules::among_freshest(const Observation& seen) const {
     return can_vote(node) && (node.running || all_answer || node.resumes_with == ResumesWith::kMajority);
   };
   if (count_answers(seen, may_resume) < quorum) return false;
-  const uint64_t revision = seen.answers.at(self_).revision;
+  // A quorum of intact disks has every write, though their saved revisions may lag.
+  const auto freshness = [](const EtcdReport& node) {
+    return std::pair(node.resumes_with != ResumesWith::kAllIntact, node.revision);
+  };
+  const auto own = freshness(seen.answers.at(self_));
   const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
     const auto& [id, other] = answer;
     return may_resume(other) &&
-           (other.running || other.revision > revision || (other.revision == revision && id < self_));
+           (other.running || freshness(other) > own || (freshness(other) == own && id < self_));
   });
   return ahead < quorum;
 }

@@ -110,12 +110,29 @@ TEST(MembershipRules, ADiskInDoubtResumesOnlyWithAll) {
     seen.answers[0].resumes_with = needs;
     EXPECT_THAT(after(1h, 0, seen).reason, HasSubstr("first start node 1"));
     seen.answers[1] = restarted();
+    EXPECT_EQ(after(0s, 0, seen).kind == Kind::kResume, needs == ResumesWith::kAll)
+        << "intact disks go first";
+    seen.answers[1].resumes_with = needs;
     EXPECT_EQ(after(0s, 0, seen).kind, Kind::kResume);
     seen.answers[1] = kBlank;
     EXPECT_EQ(after(1h, 0, seen).kind == Kind::kResume, needs == ResumesWith::kAll);
     seen.answers[1] = restarted();
     seen.answers[1].data_unusable = true;
     EXPECT_EQ(after(1h, 0, seen).kind == Kind::kResume, needs == ResumesWith::kAll);
+  }
+}
+
+TEST(MembershipRules, TheNodeThatComesLastHasItsTurnBeforeADiskInDoubt) {
+  for (const ResumesWith needs : {ResumesWith::kAll, ResumesWith::kAllIntact}) {
+    Observation seen = cluster_of(3, {{0, restarted()}, {2, kStranded}});
+    seen.answers[0].resumes_with = needs;
+    MembershipRules rules(0);
+    rules.decide(seen);
+    seen.now += 1h;
+    seen.answers[1] = restarted(10);
+    EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+    seen.now += MembershipRules::kResumeAllAfter;
+    EXPECT_EQ(rules.decide(seen).kind, Kind::kResume);
   }
 }
 

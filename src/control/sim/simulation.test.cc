@@ -67,6 +67,15 @@ TEST_P(UnseenRollbacks, LoseStreamsOnlyWithoutAGuard) {
 INSTANTIATE_TEST_SUITE_P(CatalogSimulation, UnseenRollbacks,
                          testing::Values(Guard::kNone, Guard::kSuspicion, Guard::kResumingWithAll));
 
+TEST_F(CatalogSimulation, ASuspectDiskFromTheLastSecondLosesNoChange) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", 12);
+  if (seeds == 1) spdlog::set_level(spdlog::level::info);
+  for (uint64_t seed = first; seed < first + seeds; ++seed)
+    EXPECT_EQ(simulate_rollbacks(seed, Guard::kSuspicion, SnapshotAge::kLastSecond).violation, "")
+        << "seed " << seed;
+}
+
 class PlantedBug : public CatalogSimulation, public testing::WithParamInterface<Bug> {};
 
 TEST_P(PlantedBug, IsFound) {

@@ -71,7 +71,7 @@ class Story {
 
   void lose_a_majority();
   void fork_by_a_restore();
-  void roll_back_unseen(Guard guard);
+  void roll_back_unseen(Guard guard, SnapshotAge age);
   void resume_with_all() { world_.file.resumes_with_all = true; }
 
   std::map<std::string, uint64_t> counters() const { return world_.counters; }
@@ -453,7 +453,7 @@ void Story::lose_a_majority() {
   if (!wait_until(40s, [&] { return all_healthy(); })) recover();
 }
 
-void Story::roll_back_unseen(Guard guard) {
+void Story::roll_back_unseen(Guard guard, SnapshotAge age) {
   for (size_t left = 3; left != 0; --left) {
     std::vector<NodeId> rest = nodes();
     const auto take_some = [&](size_t count) {
@@ -466,7 +466,7 @@ void Story::roll_back_unseen(Guard guard) {
     std::map<NodeId, Snapshot> snapshots;
     for (const NodeId id : laggards) etcd(id).side = 1;
     for (const NodeId id : take_some(1 + dice_.below(minority))) snapshots[id] = snapshot(id);
-    pass(2s + 100ms * dice_.below(100));
+    pass(age == SnapshotAge::kSeconds ? 2s + 100ms * dice_.below(100) : 100ms * (1 + dice_.below(9)));
     for (const NodeId id : nodes()) {
       if (std::ranges::count(laggards, id) == 0 || dice_.percent(50)) world_.crash(id);
     }
@@ -591,12 +591,12 @@ Outcome simulate(uint64_t seed, Bug bug, uint32_t replicas) {
   return {"", story.counters()};
 }
 
-Outcome simulate_rollbacks(uint64_t seed, Guard guard) {
+Outcome simulate_rollbacks(uint64_t seed, Guard guard, SnapshotAge age) {
   Story story(seed, seed % 3 == 0 ? 5 : 3, Bug::kNone);
   if (guard == Guard::kResumingWithAll) story.resume_with_all();
   try {
     story.found();
-    story.roll_back_unseen(guard);
+    story.roll_back_unseen(guard, age);
   } catch (const Violation& violation) {
     return {violation.what, story.counters()};
   }

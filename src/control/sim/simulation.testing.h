@@ -15,10 +15,12 @@ struct Outcome {
 Outcome simulate(uint64_t seed, Bug bug = Bug::kNone, uint32_t replicas = 0);
 /// What keeps a disk that has gone back from voting, where no running peer can tell.
 enum class Guard : uint8_t { kNone, kSuspicion, kResumingWithAll };
+/// No peer remembers more than a snapshot from the last second holds, so it passes for current.
+enum class SnapshotAge : uint8_t { kSeconds, kLastSecond };
 
 /// Again and again, a minority's disks go back to when others were cut off, and those start beside them
 /// first.
-Outcome simulate_rollbacks(uint64_t seed, Guard guard);
+Outcome simulate_rollbacks(uint64_t seed, Guard guard, SnapshotAge age = SnapshotAge::kSeconds);
 /// All nodes but one go on from a backup, and the two histories are then merged.
 Outcome simulate_fork(uint64_t seed);
 
