@@ -99,14 +99,23 @@ SavedCatalog moved_to(const ClusterFile& drill, SavedCatalog saved) {
   return saved;
 }
 
+/// A backup may be protected from writing, and a node must be able to write to the copy.
+void copy_as_writable(const Path& from, const Path& to) {
+  if (!fs::is_directory(from)) {
+    fs::copy_file(from, to);
+    return fs::permissions(to, fs::perms::owner_write, fs::perm_options::add);
+  }
+  make_directories(to);
+  for (const Path& part : fs::directory_iterator(from)) copy_as_writable(part, to / part.filename());
+}
+
 /// Without etcd's data, which has the original's addresses, and without its credentials.
 void copy_node(const Backup& backup, const ClusterFile& drill, const Path& to) {
   make_directories(to / "control");
   fs::permissions(to, fs::perms::owner_all);
   for (const Path& part :
        {Path("journal"), Path("models"), Path("jobs"), Path("control") / kJournalStampFile}) {
-    if (fs::exists(backup.directory / part))
-      fs::copy(backup.directory / part, to / part, fs::copy_options::recursive);
+    if (fs::exists(backup.directory / part)) copy_as_writable(backup.directory / part, to / part);
   }
   const SavedCatalog saved = moved_to(drill, backup.saved);
   replace_file(to / "control" / kCatalogFile, bytes_of(write_record(saved, saved.catalog.version)), 0600);

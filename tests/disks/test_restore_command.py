@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -57,8 +58,7 @@ def test_a_marked_snapshot_waits_for_the_node_that_has_the_later_rounds(cluster:
     wait_until(lambda: waits() or all(cluster.node(node)["state"] == "serving" for node in (0, 2)))
     assert waits()
     start(cluster, 1)
-    wait_until(lambda: cluster.node(1)["state"] in ("failing", "serving"))
-    cluster.run("recover", "--yes")
+    wait_until(lambda: all_serve(cluster))
     assert append_shots(cluster, 1) == 20
 
 
@@ -103,6 +103,20 @@ def test_an_earlier_releases_backup_can_be_tried(
     drill.run("recover", "--yes")
     with sg.Cluster(drill.file) as client:
         stored_clusters.check(client, stored, "closed")
+
+
+def test_a_write_protected_backup_can_be_tried(make_cluster: MakeCluster, drill: Cluster) -> None:
+    live = make_cluster(1)
+    write(live, "stream", 1)
+    live.down()
+    subprocess.run(["chmod", "-R", "a-w", disk(live, 0)], check=True)
+    try:
+        seamgrid("restore", disk(live, 0), "--as", drill.directory)
+    finally:
+        subprocess.run(["chmod", "-R", "u+w", disk(live, 0)], check=True)
+    drill.run("recover", "--yes")
+    check(drill, "stream", 1)
+    write(drill, "practice", 2)
 
 
 def test_bad_input_changes_nothing(make_cluster: MakeCluster, drill: Cluster, tmp_path: Path) -> None:
