@@ -383,9 +383,7 @@ def test_a_plot_has_no_marker_for_a_rate_that_is_only_a_range() -> None:
 
 
 def test_a_sweep_of_many_observables_that_fail_together_gives_a_range_that_covers(tmp_path: Path) -> None:
-    sweep = Sweep(
-        tmp_path, {"dem": "a.dem", "rounds_per_shot": 40, "trust_rounds": True, "max_shots": 20_000}, seed=1
-    )
+    sweep = Sweep(tmp_path, {"dem": "a.dem", "rounds_per_shot": 40, "max_shots": 20_000}, seed=1)
     every = " ".join(f"L{i}" for i in range(257))
     (tmp_path / "a.dem").write_text(
         "".join(f"error(0.01) {every}\nerror(0.01) D{t}\ndetector(0, {t}) D{t}\n" for t in range(40))

@@ -17,4 +17,8 @@ row = sinter.TaskStats("a", "x", metadata, shots=SHOTS, errors=round(SHOTS * (1 
 truth = 1 - (1 - FLIP) ** 2
 value, low, high = (point["per_round"][key] for key in ("value", "low", "high"))
 assert low < truth < high, f"{point['per_round']} for {truth}"
+# The range is no wider than from observables that always fail together to those that fail in random sets.
+per_shot = row.errors / SHOTS
+least, most = 1 - (1 - per_shot) ** (1 / ROUNDS), (1 - (1 - 2 * per_shot) ** (1 / ROUNDS)) / 2
+assert 0.99 * least < low and high < 1.01 * most, f"{point['per_round']} for {least} to {most}"
 assert value is None or abs(value / truth - 1) < 0.01, f"{point['per_round']} for {truth}"
