@@ -38,8 +38,9 @@ std::string chosen_point(const Tallies& tallies, const std::string& start) {
 }
 
 /// Throws `Error` unless the run's `record` shows that it counted the point without streams.
-PreparedEntry entry_of(const std::string& id, const nlohmann::ordered_json& record,
+PreparedEntry entry_of(const SweepPoint& point, const nlohmann::ordered_json& record,
                        const Arguments& arguments, StatusLine& status) {
+  const std::string& id = point.strong_id;
   const bool has_cluster = !record.contains("job") && record.value("on_cluster", true);
   const auto refusal = [&] {
     return Error(
@@ -63,8 +64,11 @@ PreparedEntry entry_of(const std::string& id, const nlohmann::ordered_json& reco
       lists_entries && !is_gone ? source : arguments.results / record.at("workload").get<std::string>();
   const WorkloadChanges changes{.seconds = 1,
                                 .folder = is_gone ? std::nullopt : std::optional(source.parent_path())};
+  Workload work = read_workload(workload, changes);
+  // The point's id says whether its run trusted the stated rounds, as 0.4.0 always did.
+  for (StreamEntry& entry : work.entries) entry.trusts_rounds = !point.metadata.contains("unchecked_rounds");
   ModelCache cache;
-  std::vector<PreparedEntry> entries = build_models(read_workload(workload, changes), cache, status);
+  std::vector<PreparedEntry> entries = build_models(work, cache, status);
   continue_known_points({id}, entries);
   const auto id_of = [](const PreparedEntry& entry) { return entry.point.strong_id; };
   if (!lists_entries &&
@@ -126,8 +130,9 @@ int run(const Arguments& arguments) {
     StatusLine status;
     const Replay replay = Replay::read(Replay::path_in(results, id, identity.number));
     const bool is_saved = failure <= replay.shots.size();
-    const ShotSource source = !is_saved ? shots_of(entry_of(id, record, arguments, status), identity)
-                                        : replay.source(identity.noise_key(id, 0));
+    const ShotSource source =
+        !is_saved ? shots_of(entry_of(tallies.points.at(id), record, arguments, status), identity)
+                  : replay.source(identity.noise_key(id, 0));
     const Path file = results / "failed_shots" / fmt::format("{:.16}-failure{}.json", id, arguments.failure);
     const std::string shot = describe_shot(source, is_saved ? replay.shots[failure - 1]
                                                             : number_of(source, counted, failure, status))

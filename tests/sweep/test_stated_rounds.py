@@ -11,7 +11,7 @@ import sinter
 import stim
 
 from floquet import floquet
-from harness import release, seamgrid
+from harness import PROGRAM, release, seamgrid
 from noisy_circuits import MEMORIES
 from seamgrid import Model, collect
 from seamgrid.circuits import error_model, modular_memory
@@ -201,6 +201,18 @@ def test_a_point_that_has_rates_per_round_is_not_counted_again_without_them(tmp_
     assert [(each["rounds"], each["shots"]) for each in sweep.run(None, "--plots=false")["points"]] == [
         (11, 150)
     ]
+
+
+@pytest.mark.parametrize("is_old", [True, False], ids=["of 0.4.0", "insisting since"])
+def test_a_failed_shot_is_explained_whatever_the_workload_trusts(tmp_path: Path, is_old: bool) -> None:
+    memory(10).to_file(tmp_path / "file")
+    entry = {"circuit": "file", "rounds_per_shot": 11, "max_errors": 1}
+    sweep = Sweep(tmp_path, entry)
+    program = release("c5f07634") / ".venv" / "bin" / "seamgrid" if is_old else PROGRAM
+    subprocess.run([program, "sweep", sweep.workload, "--out", sweep.out, "--plots=false"], check=True)
+    Sweep(tmp_path, {**entry, "trust_rounds": not is_old})
+    seamgrid("explain", sweep.out)
+    assert len(list(sweep.out.glob("failed_shots/*-failure1.json"))) == 1
 
 
 def test_an_analysis_that_insists_adds_up_the_shots_of_both_points(tmp_path: Path) -> None:
