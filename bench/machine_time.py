@@ -20,7 +20,8 @@ SECTOR_BYTES = 512
 def role_of(process: Path) -> str:
     """The verb of one of Seamgrid's processes, `etcd`, or `other`."""
     program, verb, *_ = [*(process / "cmdline").read_text().split("\0"), ""]
-    return {"seamgrid": verb, "etcd": "etcd"}.get(Path(program).name, "other")
+    # A node starts its generator as /proc/self/exe.
+    return {"seamgrid": verb, "exe": verb, "etcd": "etcd"}.get(Path(program).name, "other")
 
 
 def thread_seconds() -> dict[tuple[str, str], float]:
