@@ -48,4 +48,7 @@ Producers' sources without a circuit, on 1,500 of those circuits, with each coun
 | Either, now | 271 | 36 | 79 |
 
 **What remains.** Those 79 are codes of distance 2, shots without a readout whose checks all lie at the boundary, and perfect rounds in place of the reset or the readout that the user counts.
-Their models have the shape of Stim's memories, so only refusing every error model would stop them. They matter only to producers, and giving the circuit avoids them.
+Their models have the shape of Stim's memories, so only refusing every error model would stop them. Giving the noisy circuit, or `passes`, avoids them.
+
+A device whose circuit has no noise, beside `dem`, is as blind. Its model must now end in the same way, which cut its shifted lengths from 84 to 25, and refuses 13 of 359 right ones with one count.
+Some of the 25 have no coordinates, and so no layers to look at.

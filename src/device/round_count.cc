@@ -54,6 +54,10 @@ class Census {
     return found;
   }
   bool has_coordinates() const { return has_coordinates_; }
+  bool has_noise() const {
+    return noise_ != 0 || std::ranges::any_of(
+                              products_, [](const auto& each) { return each.second.places_with_flips != 0; });
+  }
 
  private:
   using Paulis = std::vector<std::pair<uint32_t, circuit::Pauli>>;
@@ -139,6 +143,12 @@ bool ends_with_a_readout(const RoundKind& last, const RoundKind& middle) {
          (checks_in(last, 1) == 0 || std::ranges::none_of(middle.edges, is_in_time));
 }
 
+std::string doubt_about_end(const Model& model) {
+  const Round own = model.source_length();
+  if (ends_with_a_readout(model.kind(own - 1, own), model.kind((own - 1) / 2, own))) return {};
+  return fmt::format("the model's {} rounds don't end in a noisy one and a readout", own);
+}
+
 }  // namespace
 
 std::string doubt_about_rounds(const circuit::Circuit& circuit, const Model& model) {
@@ -168,24 +178,24 @@ std::string doubt_about_rounds(const circuit::Circuit& circuit, const Model& mod
       return fmt::format("some of the model's {} rounds lack noise that the others have", own);
   }
   if (!first_round_end) return fmt::format("the model has {} rounds, but the circuit repeats no check", own);
-  return census.has_coordinates() ? doubt_about_times(model) : "";
+  if (!census.has_coordinates()) return {};
+  if (std::string doubt = doubt_about_times(model); !doubt.empty()) return doubt;
+  // Only the model can show that a round of a circuit without noise is perfect.
+  return census.has_noise() ? "" : doubt_about_end(model);
 }
 
 std::string doubt_about_rounds(const Model& model) {
   if (std::string doubt = doubt_about_times(model); !doubt.empty()) return doubt;
   const Round own = model.source_length();
-  const RoundKind& middle = model.kind((own - 1) / 2, own);
-  const RoundKind& last = model.kind(own - 1, own);
   const size_t first = checks_in(model.kind(0, own), 0);
-  const size_t readout = checks_in(last, 1);
+  const size_t readout = checks_in(model.kind(own - 1, own), 1);
   const size_t whole = checks_in(model.kind(own / 2, own), 0);
   // Both ends lack the checks of the other basis. At distance 2, all that they have may look like heralds.
   bool is_even = first == readout && first <= whole;
   for (const uint32_t kind : model.slot_kinds().subspan(1))
     is_even &= checks_in(model.kinds()[kind], 0) == whole;
   if (!is_even) return fmt::format("the model's {} rounds don't all have the same checks", own);
-  if (ends_with_a_readout(last, middle)) return {};
-  return fmt::format("the model's {} rounds don't end in a noisy one and a readout", own);
+  return doubt_about_end(model);
 }
 
 }  // namespace seamgrid::device

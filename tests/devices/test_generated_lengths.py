@@ -160,3 +160,13 @@ def test_without_its_circuit_an_odd_memory_takes_only_the_models_rounds(
         with client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=sg.ModelRounds(own)) as producer:
             producer.append(long.compile_detector_sampler(seed=1).sample(3).ravel())
             assert (producer.position.shot, producer.position.round) == (3, 0)
+
+
+def test_a_circuit_without_noise_hides_no_perfect_round_of_its_error_model() -> None:
+    def device_of(style: Style) -> sg.Device:
+        short, rounds = memory(style, SHORT), min(style.counts(LONG))
+        return sg.Device(short.without_noise(), dem=error_model(short), rounds_per_shot=rounds)
+
+    check_shots(device_of(PLAIN), memory(PLAIN, LONG))
+    with pytest.raises(sg.Error, match="could count either"):
+        device_of(replace(PLAIN, closing="perfect round"))
