@@ -121,6 +121,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Scaling out](measurements/scaling.md)
 - [Many streams late together](measurements/stalls.md)
 - [The other ways in](measurements/ways-in.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Bugs
 
@@ -417,6 +418,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A lead whose changes all failed kept the role](bugs/jobs/bug-cancel_ends_beside_two_cut_links.md)
 - [`job cancel` dropped the counts of machines that were down](bugs/jobs/bug-cancel_keeps_the_counts_of_absent_machines.md)
 - [Calls on jobs swallowed SIGINT](bugs/jobs/bug-ctrl_c_ends_a_loop_that_polls_a_job.md)
+- [A job counted the shots that it went on from twice](bugs/jobs/bug-earlier_shots_count_once_after_a_restore.md)
 - [One user's gaps took the cores, whatever her limit](bugs/jobs/bug-gaps_past_a_limit_on_cores_starve_no_unlogged_job.md)
 - [`job wait` failed when a node returned with an empty disk](bugs/jobs/bug-job_wait_outlasts_an_empty_disk.md)
 - [`job wait` failed if the cluster was down when it started](bugs/jobs/bug-job_wait_outlasts_an_outage_at_its_start.md)
