@@ -27,9 +27,13 @@ RELEASES = {
 }
 
 
+def release_folder(commit: str) -> Path:
+    return Path(os.environ.get(RELEASES[commit], ROOT / "build-releases" / commit))
+
+
 def release(commit: str) -> Path:
     """An earlier release's checkout, with its build/ and .venv/."""
-    checkout = Path(os.environ.get(RELEASES[commit], ROOT / "build-releases" / commit))
+    checkout = release_folder(commit)
     assert (checkout / "build" / "seamgrid").exists(), f"run scripts/build-release {commit}"
     return checkout
 

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import RELEASES, release
+from harness import RELEASES, release, release_folder
+from runner.needs import python_needs
 
 BUGS = Path(__file__).parent
 TIME_LIMIT_S = 900
@@ -37,9 +38,11 @@ SCRIPTS = [
 
 @pytest.mark.parametrize("bug_script", SCRIPTS)
 def test_it_is_fixed(bug_script: Path, tmp_path: Path) -> None:
+    for commit in python_needs(bug_script) & RELEASES.keys():
+        release(commit)  # Or the lack of it could pass for a known issue.
     environment = {
         **os.environ,
-        **{variable: str(release(commit)) for commit, variable in RELEASES.items()},
+        **{variable: str(release_folder(commit)) for commit, variable in RELEASES.items()},
         "PYTHONPATH": f"{BUGS / 'labs'}:{BUGS.parent}",
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
     }

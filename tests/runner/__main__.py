@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 from runner.costs import SLOTS_PER_CORE, Cost, Costs
-from runner.suites import SUITES, Entry
+from runner.suites import SUITES, Entry, build_and_list
 
 FAILURES = ROOT / "build" / "test-failures"
 LATEST_COSTS = ROOT / "build" / "test-costs.tsv"
@@ -28,11 +28,20 @@ APART += ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser("scripts/test", description="Runs suites of tests from one queue.")
     parser.add_argument("suites", nargs="*", help=f"of {', '.join(SUITES)}; by default cpp and python")
-    parser.add_argument("--only", default="", metavar="REGEX", help="only entries whose names have this")
+    parser.add_argument(
+        "--only", default="", metavar="REGEX", help="only build and run entries with such names"
+    )
     parser.add_argument("--record", action="store_true", help="update tests/runner/costs.tsv from this run")
     options = parser.parse_args()
     options.suites = options.suites or ["cpp", "python"]
+    if unknown := [suite for suite in options.suites if suite not in SUITES]:
+        parser.error(f"there is no suite '{unknown[0]}'")
     return options
+
+
+def build(*parts: str) -> None:
+    if status := subprocess.run([ROOT / "scripts" / "build", *parts], check=False).returncode:
+        sys.exit(status)
 
 
 def write_queue(folders: dict[Path, Entry], costs: Costs, scratch: Path) -> None:
@@ -108,11 +117,10 @@ def report_costs(measured: dict[str, Cost]) -> None:
 
 def main() -> int:
     options = parse_options()
-    if built := subprocess.run([ROOT / "scripts" / "build", *options.suites], check=False).returncode:
-        return built
     costs = Costs.committed()
-    entries = [entry for suite in options.suites for entry in SUITES[suite](costs)]
-    entries = [entry for entry in entries if re.search(options.only, entry.name)]
+    entries = build_and_list(options.suites, options.only, costs, build)
+    if not entries:
+        sys.exit(f"No entry's name has '{options.only}'. See docs/internals/testing.md.")
     assert len({entry.name for entry in entries}) == len(entries), "two entries have one name"
 
     scratch = Path(tempfile.mkdtemp(prefix="sg-"))  # Short, since sockets' paths are limited.

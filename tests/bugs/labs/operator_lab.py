@@ -18,7 +18,8 @@ from reboots import reboot
 
 TMP.chmod(0o755)
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = os.path.dirname(sys.executable), os.environ.get("FOURTH_RELEASE", "") + "/.venv/bin"
+NEW = os.path.dirname(sys.executable)
+OLD = os.environ.get("FOURTH_RELEASE", "") + "/.venv/bin"
 signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended"))
 
 

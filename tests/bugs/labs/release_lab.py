@@ -19,10 +19,8 @@ from job.slurm_stand_ins import STAND_INS, machines_at
 TMP.chmod(0o755)  # A node that root starts becomes another user.
 CONTROL = os.environ.get("CONTROL") == "1"
 NEW = Path(sys.executable).parent
-FOURTH, SECOND = (
-    Path(os.environ.get(f"{name}_RELEASE", f"${name}_RELEASE is not set")) / ".venv" / "bin"
-    for name in ("FOURTH", "SECOND")
-)
+FOURTH = Path(os.environ.get("FOURTH_RELEASE", "$FOURTH_RELEASE is not set")) / ".venv" / "bin"
+SECOND = Path(os.environ.get("SECOND_RELEASE", "$SECOND_RELEASE is not set")) / ".venv" / "bin"
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
 signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended"))
 
