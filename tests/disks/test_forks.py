@@ -12,6 +12,7 @@ import seamgrid as sg
 from disks.test_catalog_disks import (
     CIRCUIT,
     MakeCluster,
+    all_serve,
     check,
     disk,
     put_back,
@@ -183,4 +184,20 @@ def test_recover_succeeds_once_it_has_freed_a_moved_directorys_stream(cluster: C
     start(cluster, 0)
     wait_until(lambda: "first start node 2" in cluster.node(0)["problem"])
     assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+    check(cluster, "stream", 1)
+
+
+def test_recover_frees_a_moved_directorys_stream_beside_a_sound_catalog(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(5, "--replicas", 3)
+    write(cluster, "stream", 1)
+    wait_until(lambda: all_serve(cluster))
+    moved, _, dead = cluster.status()["streams"][0]["replicas"]
+    cluster.kill(dead)
+    cluster.kill(moved)
+    put_back(cluster, moved, shutil.copytree(disk(cluster, moved), cluster.directory / "moved"))
+    start(cluster, moved)
+    wait_until(lambda: "too few whole copies" in cluster.node(moved)["problem"])
+    said = cluster.run("recover", "--yes").stdout
+    assert "The cluster serves" in said
+    assert "rebuilt" not in said
     check(cluster, "stream", 1)
