@@ -61,7 +61,7 @@ Each needs a round's other holders to be silent or old too, so the faults make a
 The witness and the stamps follow the journal, and etcd's own writes reach neither. So a snapshot from the last second before a stop may lack a change of the catalog, though no peer remembers a later stamp.
 If the nodes that resume first all lack the change, it is lost.
 
-**A wrong guess.** That waiting for all nodes cured this for a disk that `restore` has marked. On three real nodes, a confirmed `user limit` was lost in one of five tries, and nothing said so.
+**A wrong guess.** That waiting for all nodes cured this for a disk that `restore` has marked. On three real nodes, a confirmed `user limit` was lost at the second try, and nothing said so.
 The old disk had waited 11 s beside a laggard. So when the other holder came, the 10 s after which every member resumes were over, and those two made a quorum first.
 
 | Seeds of 100 that lose a change, with snapshots 0.1 to 0.9 s old | Suspect disks | `resume = "all"`, after a reboot |
@@ -73,6 +73,20 @@ The old disk had waited 11 s beside a laggard. So when the other holder came, th
 Revisions alone can't choose, since a node saves its copy of the catalog up to 2 s late. But a quorum of intact disks has every write.
 So the loss remains only where nothing marks the disk as suspect. That has no proof: comparing the members' Raft logs would end it under `resume = "all"`.
 The rounds of a stream that was opened in that second stay in the other holder's journal, and `recover` brings them back.
+
+## `recover` under `resume = "all"`
+
+The key sends an ordinary power loss with one dead machine through `recover`, which rebuilds the catalog from the nodes' saved copies. Those are up to 2 s behind etcd.
+So a job that was submitted just before the power failed was gone, in one of five tries, though every disk was intact. A revocation went the same way, and deleted streams came back empty. By default, etcd would have resumed with all of it.
+
+| Option | Verdict |
+|---|---|
+| Save the copy at once after such changes | It only narrows the window, and each save writes the whole catalog. |
+| Read etcd's store without a quorum | It lags behind etcd's log, and only a quorum knows what is committed. |
+| Let etcd resume, and skip the rebuild | If a disk did go back, the absent node would return to a fork that nothing marks. |
+| **Let etcd resume with a majority, and then rebuild** | Chosen. The operator has already given the order to go on without the absent node. |
+
+Suspect disks still don't resume, so `recover` takes their saved copies as they are. `recover_forgets_no_change_if_all_must_resume` is the test.
 
 ## `recover` looks again
 

@@ -27,7 +27,7 @@ struct AskStatus {
 /// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that
 /// is given the catalog founds it.
 struct RebuildCatalog {
-  uint64_t base = 0;
+  uint64_t base = 0;  ///< 0 comes first, and stops nothing: see `EtcdSupervisor::resume_with_majority`.
   std::optional<Catalog> catalog;
   /// The sender's. It rebuilds the catalog, and would drop the fields that it lacks. Releases before 0.4.0
   /// don't say.

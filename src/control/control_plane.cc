@@ -280,7 +280,11 @@ class ControlPlane::State {
             .change = std::bind_front(&State::change, this),
             .rebuild =
                 [this](const RebuildCatalog& order) {
-                  order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
+                  if (order.catalog) {
+                    supervisor_.restore(*order.catalog);
+                  } else {
+                    order.base != 0 ? supervisor_.stand_down(order.base) : supervisor_.resume_with_majority();
+                  }
                   supervisor_loop_->wake();
                 },
             .accept_losses =

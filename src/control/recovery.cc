@@ -74,6 +74,13 @@ bool may_resume_by_itself(const ClusterStatus& status) {
   return count_nodes(status, can_vote) >= majority_of(status.catalog.voters_among(status.nodes.size()));
 }
 
+/// Whether `resume = "all"` may be all that keeps etcd from resuming.
+bool awaits_all(const ClusterStatus& status) {
+  const auto waits = [](const NodeStatus& node) { return node.etcd.resumes_with == ResumesWith::kAll; };
+  return count_nodes(status, waits) != 0 && !catalog_is_sound(status) && !has_forked(status) &&
+         may_resume_by_itself(status);
+}
+
 /// An earlier recovery left it waiting for that machine.
 bool has_stream_on_stranger(const Catalog& catalog) {
   return std::ranges::any_of(catalog.streams | std::views::values,
@@ -628,8 +635,13 @@ void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
   const uint64_t base = report.rebuilt->catalog.lineage.base;
   check_swaps(*report.rebuilt, gone_);
+  ClusterStatus now = status();
+  if (awaits_all(now)) {  // After a power loss, only etcd has the last changes.
+    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
+                                    RebuildCatalog{.program = kProgramVersion}, kRequestTimeout);
+    status_to_judge([this] { return status(); });
+  }
   // The old etcd stops first, so that no change is made after the copies are read.
-  ClusterStatus now;
   wait_for("the nodes to stop their etcd", now, [&] {
     cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
                                     RebuildCatalog{.base = base, .program = kProgramVersion},

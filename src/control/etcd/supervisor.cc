@@ -147,7 +147,7 @@ bool EtcdSupervisor::data_is_old() const {
 ResumesWith EtcdSupervisor::resumes_with() const {
   if (data_is_new_) return ResumesWith::kMajority;
   if (disk_.is_suspect) return ResumesWith::kAllIntact;
-  return cluster_.resumes_with_all && !has_settled_ ? ResumesWith::kAll : ResumesWith::kMajority;
+  return awaits_all_ ? ResumesWith::kAll : ResumesWith::kMajority;
 }
 
 bool EtcdSupervisor::is_at_rest() {
@@ -293,7 +293,7 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
   if (view.settled && disk_.known_old && !data_is_old()) host_.on_disk_current();
   if (view.settled && disk_.is_suspect) host_.on_disk_confirmed();
   view.settled &= !disk_.known_old && !disk_.is_suspect;
-  has_settled_ |= view.settled;
+  if (view.settled) awaits_all_ = false;
   if (view.settled) failed_starts_ = 0;
 
   report.diverged = fault_ == kDiverged;
