@@ -220,7 +220,10 @@ void Proposer::on_surveyed(const Reply& reply, Time now) {
   if (next_survey() != epoch_) campaign(now);
 }
 
+/// An opener yields to a successor, but not to one that its own bid may have stopped, or all could end.
 bool Proposer::is_successor(const Epoch& accepted) const {
+  const bool has_bid = !surveying_ || defeats_ != 0;
+  if (has_bid && accepted.generation < greatest_seen_.generation) return false;
   return !options_.needs_leave && accepted > predecessor_ && !earlier_owners_.contains(accepted.owner) &&
          accepted.owner != options_.identity;
 }

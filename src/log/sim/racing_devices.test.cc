@@ -76,7 +76,7 @@ class RacingDevice {
 };
 
 /// How many of two to four devices still work when all is calm again.
-size_t survivors(uint64_t seed, bool needs_leave) {
+size_t survivors(uint64_t seed, bool needs_leave, Duration longest_gap = 400ms) {
   Cluster cluster(seed, {.nodes = seed % 2 == 0 ? 3U : 5U});
   World& world = cluster.world;
   world.run_for(300ms);
@@ -91,7 +91,7 @@ size_t survivors(uint64_t seed, bool needs_leave) {
   };
   while (devices.size() < 2 + seed % 3) {
     devices.emplace_back(cluster, stream, needs_leave);
-    run(world.between(1ms, 400ms), true);
+    run(world.between(1ms, longest_gap), true);
   }
   run(1s, true);
   run(2s, false);
@@ -104,6 +104,10 @@ constexpr uint64_t kSeeds = 1000;
 
 TEST(RacingDevices, OneGetsBothEnds) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) EXPECT_EQ(survivors(seed, true), 1U) << "seed " << seed;
+}
+
+TEST(RacingDevices, OneGetsBothEndsThoughAllStartTogether) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) EXPECT_EQ(survivors(seed, true, 2ms), 1U) << "seed " << seed;
 }
 
 TEST(RacingDevices, AllCanBeStoppedIfTheirEndsOpenIndependently) {
