@@ -43,4 +43,8 @@ A device's cursor yields to no rival while it opens. Only its producer's fate st
 `RacingDevices` runs two to four openers on three or five simulated nodes, with stalled links. It also shows that all can be stopped if the two ends open independently.
 
 Real racers that each brought new noise still all stopped, once in 154 tries of three. The loser deleted a side stream that it had found stale, just as the winner adopted it. The winner then asked the replicas for it for a minute, and failed.
-Now a majority's refusal ends that wait, and a device tries again if its side stream has changed since it looked. A deletion that comes later does no harm, since the program's own replicas keep the model.
+Now a majority's refusal ends that wait, and a device tries again if its side stream has changed since it looked. A deletion that comes later still [stalls the winner](../bugs/devices/bug-a_replaced_runs_set_noise_stalls_no_successor.md).
+
+Three real racers were also all told of a newer producer, once in about 2,500 tries. The simulator had spread their starts over 400 ms. Within 2 ms, 6 of its first 1,000 seeds left no survivor.
+By reading: an opener bid above the owner, which stopped it, and then met a rival's higher bid. That refusal showed the owner's write, so the opener took the owner for its successor and yielded. The rival yielded to a third.
+Now one that has bid yields only to a write of the greatest generation that it knows. One that has only surveyed yields as before, so a paused opener still spares its successor. Of 45,000 seeds, with starts within 2, 10 and 40 ms, each then had one survivor.
