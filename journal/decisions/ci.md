@@ -77,3 +77,25 @@ Now `tests/runner/if-threads` sees it in each run: the plain build goes first un
 
 With both, the tests took 15,100 s of CPU. The longest were then four statistical tests of splitting under that sanitizer, at over five minutes, and one passed its own limit of time on a busy machine.
 They now skip it, as the exact sum did. Ten other tests of splitting stay in that suite, with the same threads and with rare faults.
+
+## Lighter files
+
+A trace of two typical files showed costs that had nothing to do with what they did.
+
+| Cost | Change | What it gains by itself |
+|---|---|---|
+| `SG_FIELDS` had a deduced return type, so each file compiled two tuples for every struct that it saw. | `fields()` is a template, compiled only where it is called. | The compiler's memory for `protocol/messages.h` fell from 551 to 243 MB, and for `job_plan.h` from 767 to 536. |
+| One call of `spdlog::warn` compiles all of fmt 9's formatting again. | `base/log.h` hands the arguments to one function. | About 5 s in each of 83 files, from a file with one such call, on a busy machine. |
+
+Only both together were timed on a quiet machine. These are cold builds of the program on 32 cores, in turn, while the host's speed drifted:
+
+| | c6908842 | f10ff049 |
+|---|---|---|
+| Seconds | 183, 155, 140 | 133, 117, 105 |
+| The median file's | 6.2, 5.2, 4.9 | 4.3, 3.9, 3.5 |
+
+That is three quarters of the time, and the aim is a half. An edit's rebuild wasn't timed by itself.
+
+- Including only parts of msgpack saved at most 0.4 s a file, and was left.
+- CLI11 costs about 7 s in each of 24 files, and nlohmann/json is in a dozen headers. Those are next.
+- Unity builds weren't tried. Two files' local names may clash in them, and whoever builds without them would learn of that only from CI.
