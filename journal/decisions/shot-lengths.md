@@ -36,8 +36,8 @@ So 269 right numbers are now refused, and 49 that were refused are taken. Of the
 - That each qubit is measured once in a round. The built-in circuit's teleported gates reuse theirs, so only results that a detector names count.
 - That an error model's first layer must have more than heralds. At distance 2, Stim's decomposition makes real checks look like heralds.
 
-- That a `Model` has only its own rounds, so any number may be taken. Whoever compiles a circuit first still counts the circuit's. It now gets the check of an error model, and `ModelRounds` says that the model's are meant.
-- That an error model can't show how it ends. A perfect last round leaves no edge to the readout, and a noisy last layer has an edge to the boundary at every check.
+- That a `Model` has only its own rounds, so any number may be taken. Whoever compiles a circuit first still counts the circuit's. It now gets the check of its circuit, and `ModelRounds` says that the model's are meant.
+- That an error model's shape shows how it ends. It often does, but see below.
 
 Producers' sources without a circuit, on 1,500 of those circuits, with each count of their rounds:
 
@@ -45,10 +45,12 @@ Producers' sources without a circuit, on 1,500 of those circuits, with each coun
 |---|---|---|---|
 | A `Model`, with any number | 511 | 322 | 1,277 |
 | An error model, whose last layer always counted as the readout | 271 | 208 | 320 |
-| Either, now | 271 | 36 | 79 |
+| Either, by the shape of its layers | 271 | 36 | 79 |
 
-**What remains.** Those 79 are codes of distance 2, shots without a readout whose checks all lie at the boundary, and perfect rounds in place of the reset or the readout that the user counts.
-Their models have the shape of Stim's memories, so only refusing every error model would stop them. Giving the noisy circuit, or `passes`, avoids them.
+**The shape was one more guess.** Those 79 are codes of distance 2, shots without a readout whose checks all lie at the boundary, and perfect rounds in place of the reset or the readout that the user counts.
+Their models have the shape of Stim's memories. A device whose circuit has no noise, beside `dem`, is as blind: the same check cut its shifted lengths from 84 to 25, and no further.
 
-A device whose circuit has no noise, beside `dem`, is as blind. Its model must now end in the same way, which cut its shifted lengths from 84 to 25, and refuses 13 of 359 right ones with one count.
-Some of the 25 have no coordinates, and so no layers to look at.
+So that check is deleted, and a bare number needs the noisy circuit. `Model.from_stim_circuit` keeps its circuit, so programs that compile first, to choose their windows, go on working.
+The price is that a producer with only an error model, or a pickled `Model`, must say `ModelRounds(N)`, and a noiseless circuit must give `passes`.
+
+A C++ producer has only a model, so its length always counts the model's rounds.

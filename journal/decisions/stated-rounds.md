@@ -49,7 +49,7 @@ Those 57 all come from the odd styles. An error model of Stim's memories or of t
 Results of 0.4.0 have such a point under `rounds`. At first a rerun drew all its shots again, as another point, and showed both. Going on with the old point would go on dividing by a number that nobody has vouched for.
 So the run is refused until the user insists or starts anew.
 
-For an error model without coordinates the only count is the compiler's guess. For 69 of 152 memories that was not the true count, mostly where some kind of noise is missing. The warning named the guess, and a user who then stated it was confirmed. It no longer names it.
+For an error model without coordinates the only count is the compiler's guess. For 69 of 152 memories that was not the true count, mostly where some kind of noise is missing. The warning named the guess, and a user who then stated it was confirmed. It no longer names it, and the guess confirms nothing, unless the layers share no error or there is only one.
 
 ## The clock
 

@@ -36,9 +36,7 @@ def wanted_rounds(
     return ModelRounds(_core.ShotLength.of_passes(passes, exact_text(source), model._compiled).rounds)
 
 
-def check_length_is_clear(
-    client: _core.Client, name: _core.StreamName, length: int, source: Source, model: Model
-) -> None:
+def check_length_is_clear(client: _core.Client, name: _core.StreamName, length: int, model: Model) -> None:
     """Raises `Error` if a producer's shots of that length may not be those that are meant."""
-    circuit = exact_text(source) if isinstance(source, stim.Circuit) else None
+    circuit = None if model._circuit is None else exact_text(model._circuit)
     _core.check_length_is_clear(client, name, model._compiled, shot_length(length), circuit)

@@ -91,7 +91,7 @@ class Cluster(SavedOnLeaving):
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
         if rounds_per_shot is not None:
-            check_length_is_clear(self._handle, _core.StreamName(user, name), length, source, model)
+            check_length_is_clear(self._handle, _core.StreamName(user, name), length, model)
         if isinstance(model, PaddedModel) and length != model.rounds:
             # An earlier release may have stored such a stream, whose producer sends those nodes itself.
             if not self._handle.has_stream(_core.StreamName(user, name)):

@@ -24,6 +24,9 @@ class ModelRounds(int):
 class Model:
     """A decoding graph, folded so that its size doesn't depend on the number of rounds. It can be pickled."""
 
+    #: The one that it was compiled from, which tells what a round is. A pickle leaves it out.
+    _circuit: stim.Circuit | None = None
+
     def __init__(self, compiled: _core.Model) -> None:
         self._compiled = compiled
 
@@ -40,7 +43,9 @@ class Model:
 
     @classmethod
     def from_stim_circuit(cls, circuit: stim.Circuit) -> Self:
-        return cls.from_detector_error_model(error_model(circuit))
+        model = cls.from_detector_error_model(error_model(circuit))
+        model._circuit = circuit.copy()
+        return model
 
     @property
     def rounds(self) -> int:
@@ -75,7 +80,9 @@ class Model:
         """
         if not all(size is None or 0 <= size < 2**32 for size in (core, buffer)):
             raise _core.Error(f"a core of {core} rounds with a buffer of {buffer} is no window")
-        return type(self)(self._compiled.with_windowing(core, buffer))
+        model = type(self)(self._compiled.with_windowing(core, buffer))
+        model._circuit = self._circuit
+        return model
 
     def allows_length(self, rounds: int) -> bool:
         """Whether a stream's shots may have this many rounds, or be `ENDLESS`."""

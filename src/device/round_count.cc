@@ -116,39 +116,6 @@ std::string doubt_about_times(const Model& model) {
   return fmt::format("the model's {} rounds are not the steps of a coordinate of the detectors", own);
 }
 
-/// Its detectors, but for heralds, in one of its layers.
-size_t checks_in(const RoundKind& kind, uint8_t layer) {
-  size_t checks = 0;
-  for (DetectorIndex each = 0; each < kind.detectors; each++)
-    checks += kind.layers[each] == layer && kind.part_of(each) != Part::kHeralds;
-  return checks;
-}
-
-/// Whether the last layer follows the last round as each round follows the one before. A perfect round before
-/// it leaves no edge between the two. A noisy round in its place gives its results edges to the boundary.
-bool ends_with_a_readout(const RoundKind& last, const RoundKind& middle) {
-  const auto joins_layers = [&](const Edge& edge) {
-    return edge.far == Far::kSameRound && last.layers[edge.from] != last.layers[edge.to];
-  };
-  const auto at_boundary = [](const RoundKind& kind, uint8_t layer) {
-    return std::ranges::count_if(kind.edges, [&](const Edge& edge) {
-      return edge.far == Far::kBoundary && edge.part != Part::kHeralds && kind.layers[edge.from] == layer;
-    });
-  };
-  const auto usual = at_boundary(middle, 0);  // It is 0 if only measurements are noisy.
-  if (std::ranges::any_of(last.edges, joins_layers)) return usual == 0 || at_boundary(last, 1) <= usual;
-  // Where all measurements are perfect, a layer with errors of its own may be a round.
-  const auto is_in_time = [&](const Edge& edge) { return edge.far == Far::kNextRound; };
-  return at_boundary(last, 1) == 0 &&
-         (checks_in(last, 1) == 0 || std::ranges::none_of(middle.edges, is_in_time));
-}
-
-std::string doubt_about_end(const Model& model) {
-  const Round own = model.source_length();
-  if (ends_with_a_readout(model.kind(own - 1, own), model.kind((own - 1) / 2, own))) return {};
-  return fmt::format("the model's {} rounds don't end in a noisy one and a readout", own);
-}
-
 }  // namespace
 
 std::string doubt_about_rounds(const circuit::Circuit& circuit, const Model& model) {
@@ -178,24 +145,8 @@ std::string doubt_about_rounds(const circuit::Circuit& circuit, const Model& mod
       return fmt::format("some of the model's {} rounds lack noise that the others have", own);
   }
   if (!first_round_end) return fmt::format("the model has {} rounds, but the circuit repeats no check", own);
-  if (!census.has_coordinates()) return {};
-  if (std::string doubt = doubt_about_times(model); !doubt.empty()) return doubt;
-  // Only the model can show that a round of a circuit without noise is perfect.
-  return census.has_noise() ? "" : doubt_about_end(model);
-}
-
-std::string doubt_about_rounds(const Model& model) {
-  if (std::string doubt = doubt_about_times(model); !doubt.empty()) return doubt;
-  const Round own = model.source_length();
-  const size_t first = checks_in(model.kind(0, own), 0);
-  const size_t readout = checks_in(model.kind(own - 1, own), 1);
-  const size_t whole = checks_in(model.kind(own / 2, own), 0);
-  // Both ends lack the checks of the other basis. At distance 2, all that they have may look like heralds.
-  bool is_even = first == readout && first <= whole;
-  for (const uint32_t kind : model.slot_kinds().subspan(1))
-    is_even &= checks_in(model.kinds()[kind], 0) == whole;
-  if (!is_even) return fmt::format("the model's {} rounds don't all have the same checks", own);
-  return doubt_about_end(model);
+  if (!census.has_noise()) return "the circuit has no noise to show whether one of its rounds is perfect";
+  return census.has_coordinates() ? doubt_about_times(model) : "";
 }
 
 }  // namespace seamgrid::device

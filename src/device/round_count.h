@@ -1,6 +1,6 @@
 #pragma once
 
-// Whether "a round" has one meaning for a source, which is then its model's. Each function lists what has
+// Whether "a round" has one meaning for a circuit, which is then its model's. It lists what has
 // one, and doubts all else. journal/decisions/shot-lengths.md has the reasons.
 
 #include <string>
@@ -15,9 +15,5 @@ namespace seamgrid::device {
 /// otherwise name only a readout of single qubits. Any loop must have one round in a pass, and any
 /// coordinates must give the model its rounds.
 std::string doubt_about_rounds(const circuit::Circuit& circuit, const Model& model);
-
-/// The same for the error model that this was compiled from, which has no measurements. It is empty if a
-/// coordinate is time, and its steps are a first round, whole rounds and a readout.
-std::string doubt_about_rounds(const Model& model);
 
 }  // namespace seamgrid::device

@@ -103,12 +103,12 @@ void bind_stream(nb::module_& module) {
       .def("save", &save, nb::arg("already_raising"));
 }
 
-/// Without a `circuit`, the source is `model` itself, or the error model that it was compiled from.
+/// Without the `circuit`, a perfect round can look just like a reset or a readout.
 void check_producers_length(Client* cluster, const StreamName& name, const Model& model,
                             const ShotLength& length, std::optional<std::string_view> circuit) {
   device::check_length_is_clear(cluster, name, model, length, [&] {
     if (circuit) return device::doubt_about_rounds(circuit::parse_circuit(*circuit, "the circuit"), model);
-    return device::doubt_about_rounds(model);
+    return std::string("only its circuit can show which of a model's layers are rounds");
   });
 }
 

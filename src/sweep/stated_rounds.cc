@@ -128,10 +128,11 @@ std::optional<std::string> check_stated_rounds(const StreamEntry& entry, const S
   if (times.empty()) {
     if (has_too_few_measurements(device, stated))
       refuse(entry, fmt::format("at most {} rounds by its measurements", device.facts.measurement_layers));
-    // The model's layers are then a guess, so a circuit's measurements count for more.
-    const Round own = repeats != 0 ? repeats : device.model.source_length();
-    if (stated == own) return std::nullopt;
-    // Naming the guess would invite the user to state it, and it is often one too high.
+    // The model's layers are then a guess, and often one too many. They confirm only rounds that share no
+    // error.
+    const Round layers = device.model.source_length();
+    const bool are_layers_rounds = layers == 1 || has_only_independent_layers(device.model);
+    if (repeats != 0 ? stated == repeats : are_layers_rounds && stated == layers) return std::nullopt;
     const std::string hint = repeats != 0 ? fmt::format("its measurements suggest {}, and ", repeats) : "";
     return doubt(stated, hint + "its detectors lack coordinates in space and time");
   }

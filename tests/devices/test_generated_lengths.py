@@ -1,6 +1,7 @@
 """No length that is taken shifts a shot, however the circuit is written. Stim says what the shots are."""
 
 import os
+import pickle
 import uuid
 from collections import Counter
 from collections.abc import Iterator
@@ -98,18 +99,9 @@ def test_stims_memories_and_the_built_in_one_take_a_bare_length(
     client = sg.Cluster(cluster_file)
     for given, meant in zip(usual_memories(own), usual_memories(wanted), strict=True):
         check_shots(sg.Device(given, rounds_per_shot=wanted), meant)
-        for source in given, given.flattened(), error_model(given), sg.Model.from_stim_circuit(given):
+        for source in given, given.flattened(), sg.Model.from_stim_circuit(given).with_window(core=0):
             with client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=wanted) as producer:
                 assert producer.model.first_detector(wanted, rounds_per_shot=wanted) == meant.num_detectors
-
-
-def hides_its_end(style: Style) -> bool:
-    """Whether an odd end may leave its error model with the shape of a plain memory's."""
-    if len(style.checks) == 1:  # Its checks look like heralds.
-        return style.readout != "next time" or bool(style.closing)
-    # A noisy last layer shows only at checks that are off the boundary, or that the first round lacks.
-    is_like_a_readout = len(style.checks) == 2 or (len(style.checks) == 8 and style.start == "perfect round")
-    return is_like_a_readout and style.readout == "no detectors" and not style.closing
 
 
 def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
@@ -119,9 +111,8 @@ def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
         rounds = {"rounds_per_shot": min(style.counts(LONG))}
         calls = {"passes": (short, {"passes": passes_of(long)}), "loop": (short, rounds)}
         calls["flat"] = short.flattened(), rounds
-        if not hides_its_end(style):
-            calls["dem"] = error_model(short), rounds
-            calls["model"] = sg.Model.from_stim_circuit(short), rounds
+        calls["dem"] = error_model(short), rounds
+        calls["model"] = sg.Model.from_stim_circuit(short), rounds
         for kind, (source, length) in calls.items():
             name, producer = uuid.uuid4().hex, None
             with suppress(sg.Error):
@@ -134,7 +125,7 @@ def test_no_length_of_a_producer_shifts_its_shots(cluster_file: Path) -> None:
             client.delete_stream(name)
             taken[kind] += 1
     print(taken)
-    assert len(taken) == 5
+    assert taken.keys() == {"passes", "loop", "flat", "model"}
 
 
 @pytest.mark.parametrize(
@@ -162,11 +153,21 @@ def test_without_its_circuit_an_odd_memory_takes_only_the_models_rounds(
             assert (producer.position.shot, producer.position.round) == (3, 0)
 
 
-def test_a_circuit_without_noise_hides_no_perfect_round_of_its_error_model() -> None:
-    def device_of(style: Style) -> sg.Device:
-        short, rounds = memory(style, SHORT), min(style.counts(LONG))
-        return sg.Device(short.without_noise(), dem=error_model(short), rounds_per_shot=rounds)
+def test_no_model_without_its_circuit_takes_a_bare_length(cluster_file: Path) -> None:
+    """Some memories with a perfect round have the model of a plain one."""
+    short, client = memory(PLAIN, SHORT), sg.Cluster(cluster_file)
+    for source in error_model(short), pickle.loads(pickle.dumps(sg.Model.from_stim_circuit(short))):
+        with pytest.raises(sg.Error, match="only its circuit.*ModelRounds"):
+            client.open_producer(uuid.uuid4().hex, source, rounds_per_shot=40)
 
-    check_shots(device_of(PLAIN), memory(PLAIN, LONG))
+
+@pytest.mark.parametrize("closing", ["", "perfect round"])
+def test_a_circuit_without_noise_takes_only_passes(closing: str) -> None:
+    short, long = (memory(replace(PLAIN, closing=closing), passes) for passes in (SHORT, LONG))
+
+    def device_of(**length: int) -> sg.Device:
+        return sg.Device(short.without_noise(), dem=error_model(short), **length)
+
+    check_shots(device_of(passes=passes_of(long)), long)
     with pytest.raises(sg.Error, match="could count either"):
-        device_of(replace(PLAIN, closing="perfect round"))
+        device_of(rounds_per_shot=40)

@@ -225,11 +225,12 @@ def test_an_analysis_that_insists_adds_up_the_shots_of_both_points(tmp_path: Pat
     assert point["per_round"]["high"] < point["per_shot"]["high"] / 10
 
 
-def test_the_warning_names_no_guess_at_an_error_models_rounds(tmp_path: Path) -> None:
+@pytest.mark.parametrize("stated", [9, 10])
+def test_a_guess_at_an_error_models_rounds_confirms_nothing(tmp_path: Path, stated: int) -> None:
     model = error_model(without_coordinates(modular_memory(distance=3, rounds=9, p_bulk=0.001)))
     assert Model.from_detector_error_model(model).rounds == 10
     model.to_file(tmp_path / "file")
-    sweep = Sweep(tmp_path, {"dem": "file", "rounds_per_shot": 9, "max_shots": 1})
+    sweep = Sweep(tmp_path, {"dem": "file", "rounds_per_shot": stated, "max_shots": 1})
     warning = seamgrid("sweep", sweep.workload, "--check").stderr
     assert "that you state: its detectors lack coordinates" in warning
 
