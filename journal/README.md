@@ -303,6 +303,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A program's seal that drops rounds dropped the end of an acknowledged block](bugs/devices/bug-a_refused_programs_seal_keeps_its_acknowledged_blocks.md)
 - [A refused soft circuit of a few rounds still replaced a running device](bugs/devices/bug-a_refused_short_circuit_replaces_no_device.md)
 - [A replaced device gave wrong observables](bugs/devices/bug-a_replaced_device_gives_no_wrong_observable.md)
+- [A replaced run deletes its successor's side stream: open](bugs/devices/bug-a_replaced_runs_set_noise_stalls_no_successor.md)
 - [A program couldn't be resumed after eight noises](bugs/devices/bug-a_run_with_eight_noises_resumes.md)
 - [After a seal, the next shot's corrections waited](bugs/devices/bug-a_seal_delays_no_later_outcome.md)
 - [`await observable(k)` never ended if its shot was sealed before it had a round](bugs/devices/bug-a_seal_ends_the_wait_for_an_outcome.md)
