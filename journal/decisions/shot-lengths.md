@@ -53,4 +53,9 @@ Their models have the shape of Stim's memories. A device whose circuit has no no
 So that check is deleted, and a bare number needs the noisy circuit. `Model.from_stim_circuit` keeps its circuit, so programs that compile first, to choose their windows, go on working.
 The price is that a producer with only an error model, or a pickled `Model`, must say `ModelRounds(N)`, and a noiseless circuit must give `passes`.
 
+**Any noise was not enough.** One error at the reset made a circuit noisy, though it showed nothing of the perfect rounds in the `dem` beside it.
+On 400 circuits, 27 of 572 lengths then shifted shots, and as many with only a noisy readout. With only heralds it was 12, and with only the data's noise 13.
+Python now asks that `dem` has the circuit's own edges, so that calibrated chances are still taken, or that it is a `Model` whose circuit is taken. None of those lengths shifts then. The price is that the right ones among them, up to 123, need `passes` too.
+C++ derives no error model from a circuit, so its `Device` still trusts the two to agree.
+
 A C++ producer has only a model, so its length always counts the model's rounds.

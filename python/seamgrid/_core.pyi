@@ -181,7 +181,7 @@ class ShotLength:
     def of_passes(passes: int, circuit: str, model: Model, /) -> ShotLength: ...
 
 def check_length_is_clear(
-    client: Client,
+    client: Client | None,
     name: StreamName,
     model: Model,
     length: ShotLength,

@@ -1,12 +1,14 @@
 """`rounds_per_shot` counts a model's rounds, which needn't be its circuit's. `passes` counts a loop's."""
 
+import re
 from typing import TypeAlias
 
 import stim
 
 from seamgrid import _core
 from seamgrid._exact_text import exact_text
-from seamgrid.model import Model, ModelRounds
+from seamgrid.circuits import error_model
+from seamgrid.model import ENDLESS, Model, ModelRounds
 
 Source: TypeAlias = stim.Circuit | stim.DetectorErrorModel | Model
 
@@ -36,7 +38,29 @@ def wanted_rounds(
     return ModelRounds(_core.ShotLength.of_passes(passes, exact_text(source), model._compiled).rounds)
 
 
-def check_length_is_clear(client: _core.Client, name: _core.StreamName, length: int, model: Model) -> None:
-    """Raises `Error` if a producer's shots of that length may not be those that are meant."""
+def check_length_is_clear(
+    client: _core.Client | None, name: _core.StreamName, length: int, model: Model
+) -> None:
+    """Raises `Error` if the model's shots of that length may not be those that are meant."""
     circuit = None if model._circuit is None else exact_text(model._circuit)
     _core.check_length_is_clear(client, name, model._compiled, shot_length(length), circuit)
+
+
+def _edges(errors: stim.DetectorErrorModel) -> set[frozenset[str]]:
+    pieces = re.findall(r"(?:^error\S*|\^)([^^\n]*)", str(errors.flattened()), re.MULTILINE)
+    return {frozenset(re.findall(r"D\d+", piece)) for piece in set(pieces)}
+
+
+def needs_a_check_of_its_own(
+    dem: stim.DetectorErrorModel | Model, circuit: stim.Circuit, length: int
+) -> bool:
+    """Whether a device's bare length could count a perfect round of `dem` that the circuit doesn't show."""
+    if length == ENDLESS or isinstance(length, ModelRounds):
+        return False
+    if not isinstance(dem, stim.DetectorErrorModel):
+        return True
+    try:
+        own = error_model(circuit)
+    except _core.Error:
+        return True
+    return own != dem and _edges(own) != _edges(dem)

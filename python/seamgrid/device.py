@@ -12,7 +12,7 @@ from seamgrid._arrays import as_bytes, as_chances
 from seamgrid._device_stream import DeviceStream, blocks_when_full
 from seamgrid._exact_text import exact_text
 from seamgrid._saving import is_worker
-from seamgrid._shot_length import shot_length, wanted_rounds
+from seamgrid._shot_length import check_length_is_clear, needs_a_check_of_its_own, shot_length, wanted_rounds
 from seamgrid.circuits import error_model
 from seamgrid.model import Model
 from seamgrid.producer import WhenFull
@@ -83,6 +83,7 @@ class Device(DeviceStream):
         if not isinstance(circuit, stim.Circuit):
             raise TypeError(f"expected a stim.Circuit, but got {type(circuit).__name__}")
         blocks = blocks_when_full(_to.when_full)
+        has_other_errors = dem is not None
         dem = error_model(circuit) if dem is None else dem
         if soft_readout and isinstance(dem, Model):
             raise _core.Error("soft readout needs probabilities, which a Model lacks: give the error model")
@@ -91,6 +92,8 @@ class Device(DeviceStream):
             model = model.with_window(core=core, buffer=buffer)
         rounds = wanted_rounds(rounds_per_shot, passes, circuit, model)
         length = None if rounds is None else shot_length(rounds)
+        if has_other_errors and rounds is not None and needs_a_check_of_its_own(dem, circuit, rounds):
+            check_length_is_clear(_to.client, _core.StreamName(_to.user, _to.name), rounds, model)
         if soft_readout and buffer:
             warnings.warn(
                 f"results that stay leaked for about {buffer} rounds, the given buffer, may multiply the "

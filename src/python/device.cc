@@ -104,8 +104,8 @@ void bind_stream(nb::module_& module) {
 }
 
 /// Without the `circuit`, a perfect round can look just like a reset or a readout.
-void check_producers_length(Client* cluster, const StreamName& name, const Model& model,
-                            const ShotLength& length, std::optional<std::string_view> circuit) {
+void check_models_length(Client* cluster, const StreamName& name, const Model& model,
+                         const ShotLength& length, std::optional<std::string_view> circuit) {
   device::check_length_is_clear(cluster, name, model, length, [&] {
     if (circuit) return device::doubt_about_rounds(circuit::parse_circuit(*circuit, "the circuit"), model);
     return std::string("only its circuit can show which of a model's layers are rounds");
@@ -123,7 +123,7 @@ void bind_device(nb::module_& module) {
       .def_ro("rounds", &ShotLength::rounds)
       .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none())
       .def_static("of_passes", &ShotLength::of_passes, WithoutGil());
-  module.def("check_length_is_clear", &check_producers_length, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+  module.def("check_length_is_clear", &check_models_length, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
              nb::arg().none(), WithoutGil());
   using Chances = nb::ndarray<const float, nb::c_contig, nb::device::cpu>;
   nb::class_<Device, DeviceStream>(module, "Device")

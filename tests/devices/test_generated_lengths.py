@@ -171,3 +171,25 @@ def test_a_circuit_without_noise_takes_only_passes(closing: str) -> None:
     check_shots(device_of(passes=passes_of(long)), long)
     with pytest.raises(sg.Error, match="could count either"):
         device_of(rounds_per_shot=40)
+
+
+@pytest.mark.parametrize("compile_", [error_model, sg.Model.from_stim_circuit])
+def test_a_circuit_with_other_noise_hides_no_perfect_round(compile_: Any, cluster_file: Path) -> None:
+    style, client, name = replace(PLAIN, closing="perfect round"), sg.Cluster(cluster_file), uuid.uuid4().hex
+    short, long = memory(style, SHORT), memory(style, LONG)
+    circuit, dem = stim.Circuit("X_ERROR(0.01) 0") + short.without_noise(), compile_(short)
+    for rounds in style.counts(LONG):
+        with pytest.raises(sg.Error, match="could count either"):
+            sg.Device(circuit, dem=dem, rounds_per_shot=rounds)
+    with client.open_device(name, circuit, dem=dem, passes=passes_of(long)) as device:
+        device.append_measurements(long.compile_sampler(seed=1).sample(1)[0])
+    stored = int(sg.Model.from_stim_circuit(long).rounds)
+    with client.open_device(name, circuit, dem=dem, rounds_per_shot=stored) as device:
+        assert tuple(device.position) == (1, 0)
+
+
+def test_an_error_model_with_other_chances_takes_a_bare_length() -> None:
+    given, calibrated = (modular_memory(distance=3, rounds=9, p_bulk=chance) for chance in (0.001, 0.002))
+    meant = modular_memory(distance=3, rounds=30, p_bulk=0.002)
+    for dem in error_model(calibrated), sg.Model.from_stim_circuit(calibrated):
+        check_shots(sg.Device(given, dem=dem, rounds_per_shot=30), meant)
