@@ -680,7 +680,7 @@ TEST(Record, TellsDamageFromAnotherFormat) {
   EXPECT_THAT([&] { read_record<User>(record); }, ThrowsMessage<Error>(HasSubstr("checksum")));
   const Bytes newer = pack(RecordEnvelope{.format = 9, .checksum = checksum({}, 9)});
   EXPECT_THAT([&] { read_record<User>(text_of(newer)); },
-              ThrowsMessage<UnreadableFormat>(HasSubstr("format 9, but this program reads up to format 5")));
+              ThrowsMessage<UnreadableFormat>(HasSubstr("format 9, but this program reads up to format 6")));
 }
 
 }  // namespace

@@ -269,7 +269,7 @@ TEST_F(KilledRun, ACopyWithANewerStatsFileCountsNoShotTwice) {
 
 TEST_F(KilledRun, AColleaguesRowCostsNoTally) {
   const Path stats = directory.path() / "stats.csv";
-  const std::string row = StatsRow::of(entries[0].point, {.shots = 30}).line();
+  const std::string row = StatsRow::of(entries[0].point, {.shots = 30}, {ShotLabel::of("bob", 0, 30)}).line();
   replace_file(stats, bytes_of(std::string(text_of(read_file(stats))) + row));
   EXPECT_EQ(collect(), 0);
   EXPECT_EQ(stored().shots, whole.shots + 30);
