@@ -479,3 +479,68 @@ A model that wrote none of the code read the changes up to e6e609fd, and compare
 | `heralds_before_the_shift_*`, `new_noise_with_crosstalk_is_taken`, `a_stream_serves_after_recover_with_an_old_file` | Unchanged, and must now pass. The last **left CI** for `timed/fixed`. CI has two simulated tests of its cause. |
 
 The other copies differ from their originals only in form. No test was removed.
+
+## From c5f07634 on
+
+Each verdict is that of a model that wrote none of the code in question. Most come from reading. Where a test was run without its fix, the row says so.
+
+### Looser, narrower or reversed
+
+| Test | Verdict |
+|---|---|
+| `Stream.open` in `test_sealed_programs.py` | **Looser**, since it gave `is_same_program` everywhere. **Mended:** only after 0.3.0's whole or sealed shots. |
+| `test_a_sweep_of_many_observables_*` | **Looser**, by a needless `trust_rounds`. **Mended:** that is gone. |
+| `sinters_row_gets_the_rate_of_its_two_observables` | **Looser**, since a range of any width passed. **Mended:** the two extremes bound it. |
+| `test_recover_succeeds_once_it_has_freed_a_moved_directorys_stream` | **Looser**, since it now goes through a rebuild. **Mended** by `test_recover_frees_a_moved_directorys_stream_beside_a_sound_catalog`. |
+| `a_cut_off_node_shuts_a_revoked_user_out` | **A narrower promise.** `user revoke` must now fail and name the node that hasn't heard. That node still serves the user, as the known issues say, and no expected failure pins it. |
+| `a_paused_producer_gets_the_same_edges` | Replaced by `test_paused_producer`, which is strict about **another promise**. |
+| `new_noise_heals_no_earlier_round`, `endless_soft_shots_outlast_long_leaks` | They **accept a refusal**, but not in their controls. Both still fail on c5f07634. |
+| `wrong_stated_rounds_are_refused`, `a_flat_model_*` | Their cases are in `test_stated_rounds.py`. They demand that no rate per round is given, and **no longer a refusal**, which would hit true numbers too. |
+| Two tests of `test_shot_lengths.py` | As strict about shifts, by `passes`. **Reversed** on purpose: a perfect round's bare number needn't be taken. |
+| `test_stims_memories_and_the_built_in_one_take_a_bare_length`, `test_a_circuit_without_noise_takes_only_passes` | **Reversed** on purpose for error models and circuits without noise, whose bare numbers must now be refused. Shots by `passes` must be exact. |
+| `MembershipRules.ADiskInDoubtResumesOnlyWithAll` | **One expectation is reversed**, and rightly. It wanted a suspect disk to resume at once beside intact ones, which lost a change. That disk must now wait, and still resume at once if its peer is suspect too. |
+| `failed_shots_*_fourth_release` | **Retired.** Its journal entry shows that no fix exists. |
+
+### Set-ups that no longer work
+
+Two copied disks no longer resume the catalog beside an absent node, and a rollback shows until its machine reboots.
+
+| Test | Verdict |
+|---|---|
+| The tests that need two histories, and the replaced scripts `recover_keeps_every_run_of_a_job` and `recover_keeps_the_fuller_estimate` | **Their fault changed** to a rollback and a reboot. They are as strict, with the same assertions. The last one's author saw it fail on c689fd7a. |
+| The replaced script `a_long_fork_deletes_no_returning_nodes_stream` | The same change, and stricter: it no longer passes if the two fail to resume. Its author saw it fail on c689fd7a. |
+| `recover_ends_though_a_node_starts_meanwhile` | Stricter than its finder's script, whose control waits for a fork that can't happen now. |
+| `test_a_start_that_fails_in_the_upgrade_keeps_the_journal` | As strict. It touches two nodes' files, so that they are no copies, as in an upgrade in place. The node that fails is as before. |
+| `test_a_file_with_an_id_works_with_no_other_cluster_of_its_name` | As strict about ids. Two machines reboot once their directories are back. It no longer covers a return without a reboot, which now counts as a rollback. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_bug_scripts.py` | As strict. It demands only the releases that a script uses, and sets the same variables. It finds every release that a script names, but would miss one whose name is computed. |
+| `test_no_length_of_a_producer_shifts_its_shots` | Stricter. It adds `Model`s, excuses no odd end, and no error model's number may be taken. |
+| `test_a_guess_at_an_error_models_rounds_confirms_nothing`, `test_stated_rounds_must_fit_the_file` and its neighbours | Stricter: one round too many is no longer confirmed. |
+| `*_measured_lengths`, `test_files_get_a_fit_only_if_*`, `test_the_table_has_no_rate_*`, `test_rows_that_two_files_share_are_refused` | Stricter. |
+| Other tests that got `trust_rounds`, `drain`, `cursor_by_python` or `is_same_program` | As strict, with the same assertions. `test_unmarked_data.py` covers the lack of the last two. |
+| Soft tests and scripts that now give 0 to noiseless results | As strict. Only the input that is now refused went. |
+| `test_a_result_without_an_edge_takes_no_chance`, `test_held_rounds_are_dropped_*`, the control of `an_edited_program_*` | Stricter. |
+| `Out.*`, `file_rows`, `of_sizes`, `test_two_decoders_of_one_file_*` | As strict. Bare rows have three new cases. |
+| `test_a_copy_waits_for_the_only_node_*`, `a_rolled_back_disk_loses_no_round`, `test_a_wiped_node_with_its_first_file_*` | Stricter. The second leaves the reboot to the simulator. |
+| `test_gone_gives_the_place_*`, the tests of `cluster_version`, and two that revoke with a node away | As strict. |
+| The Slurm tests and their stand-ins, `leftovers.test.cc` | Stricter: exact counts for each run, and any touch throws. |
+| `test_after_a_reboot_*`, the test of an older etcd | As strict. The first follows the new rule for deleting, and the second drops a step that real etcd refuses. |
+
+Three small changes were read only by their authors: `Dialling.*` dial an address, `test_a_marked_snapshot_waits_*` may no longer use `recover`, and the racing devices' simulator has a new parameter.
+
+### Six tests that 0.4.0 had loosened, or changed in place of a fix
+
+The runs without a fix are by those who restored the tests.
+
+| Test | Now |
+|---|---|
+| `test_a_seed_repeats_a_point_whatever_its_streams_speeds` | Its first form is back beside the logged one, and the product is fixed. It fails on 0.4.0, with 1,206 against 1,196. |
+| `SplitDealer.KeepsAUserWithinALimitOnCores` | Stricter. Its runs take all that the real `CoreBudget` allows. It fails without the dealer's limit (14 times over), and without the budget's refusal (1.8 times). `test_a_generator_keeps_to_a_users_cores` passed without the throttle on a busy machine, so it gained a case that fails without it (8 times). |
+| `long_runs_of_splitting_starve_no_other_user` | Unchanged. It fails if the dealer gives out a run only while a core is free, and its control then passes. It also fails on c689fd7a. |
+| `recover_reaches_wiped_nodes_that_start_after_it`, and the two scripts that got longer limits | Exactly as before 7266b19e. The timed script for a wiped newcomer has lost the same escape after five tries. |
+| `a_stored_soft_stream_ignores_no_probability` | It fails without its refusal, and its control then passes. Its first circuit, resumed from 0.3.0, heeds the chances, so the swap hid nothing. |
+| `GreyJob.SoDoesTheLossOfTwoMachinesPower` | **Still weak.** It passes on its own seed, and 2 of 100 failed in 0.4.0. `two_returning_machines_delay_no_correction` runs all 100, as an expected failure. |
