@@ -509,7 +509,7 @@ Two copied disks no longer resume the catalog beside an absent node, and a rollb
 |---|---|
 | The tests that need two histories, and the replaced scripts `recover_keeps_every_run_of_a_job` and `recover_keeps_the_fuller_estimate` | **Their fault changed** to a rollback and a reboot. They are as strict, with the same assertions. The last one's author saw it fail on c689fd7a. |
 | The replaced script `a_long_fork_deletes_no_returning_nodes_stream` | The same change, and stricter: it no longer passes if the two fail to resume. Its author saw it fail on c689fd7a. |
-| `recover_ends_though_a_node_starts_meanwhile` | Stricter than its finder's script, whose control waits for a fork that can't happen now. |
+| The replaced script `recover_ends_though_the_newest_node_is_starting` | Stricter than its finder's script, whose control waits for a fork that can't happen now. |
 | `test_a_start_that_fails_in_the_upgrade_keeps_the_journal` | As strict. It touches two nodes' files, so that they are no copies, as in an upgrade in place. The node that fails is as before. |
 | `test_a_file_with_an_id_works_with_no_other_cluster_of_its_name` | As strict about ids. Two machines reboot once their directories are back. It no longer covers a return without a reboot, which now counts as a rollback. |
 
