@@ -544,3 +544,6 @@ The runs without a fix are by those who restored the tests.
 | `recover_reaches_wiped_nodes_that_start_after_it`, and the two scripts that got longer limits | Exactly as before 7266b19e. The timed script for a wiped newcomer has lost the same escape after five tries. |
 | `a_stored_soft_stream_ignores_no_probability` | It fails without its refusal, and its control then passes. Its first circuit, resumed from 0.3.0, heeds the chances, so the swap hid nothing. |
 | `GreyJob.SoDoesTheLossOfTwoMachinesPower` | **Still weak.** It passes on its own seed, and 2 of 100 failed in 0.4.0. `two_returning_machines_delay_no_correction` runs all 100, as an expected failure. |
+
+**One failure that wasn't explained.** `EtcdFaults.TwoRejoinAtOnceAndOneWhileAnotherIsGone` failed once under the thread sanitizer at 88f53956, while other checks put the 32 cores' load near 190.
+Just after all running nodes had been healthy, `status` counted one voter too few. One slow look at etcd would explain it, but the log doesn't show that. The test is unchanged.
