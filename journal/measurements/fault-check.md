@@ -1485,3 +1485,88 @@ So the authors take it for the checker's mistake. Nobody else judged that, and t
 | The 154 scripts of earlier bugs | 51b09c0e | 152 passed. The other two are replaced. |
 
 The night as a job and `scripts/upgrade-test` weren't run again after 0b79920a.
+
+## The check after 0.4.0, at 7821815d
+
+By a model that wrote none of the code, on one machine, at a load of 130 to 300 on 32 cores. So no latency was judged, and no kill lost the page cache. One fix came later and is unchecked: 3da35e86, on which bare shot lengths Python takes.
+
+**No run lost an acknowledged round or gave a wrong answer, but for the control that was meant to. One run failed, on `service`, and [its cause wasn't found](#two-learners-that-never-became-voters).**
+
+### New promises
+
+| The manual promises | Checked by |
+|---|---|
+| A rolled-back disk loses no round until its machine reboots | Not by the runner: its old disks are copies, which show without the witness, and the ledger of `restores` still excuses this case. So `roll-back` and the strict restores were added. |
+| With `resume = "all"`, nor across a reboot | `roll-back` with the witness removed, and six more faults |
+| A cluster whose file has an `id` keeps every promise | Two runs that began with `init` and a restart of all. The runner's five nodes otherwise found by themselves. Wiped founders: authors. |
+| A suspect disk votes nowhere, in etcd either | The record shows only that streams are whole and new ones open. The catalog's own changes: authors. |
+| Names, a stalled log, healed links, Slurm, stated rounds, `recover` beside a starting node | The scripts of 0.4.0's bugs |
+| A refused opening fences nobody; a seal without room; a failed `close`; a sweep deletes only with proof; `submit --after`; `restore`; revocation | Authors |
+
+The two additions were a wrapper around the runner, and aren't in `tests/faults`:
+
+- *`roll-back:N`.* Two nodes stop, the victims are copied, and traffic goes on. Then the clients and the other nodes are killed, and the victims go back, with their segments touched so that they don't show as copies.
+  They start with the two laggards and a new producer. The nodes that hold the last rounds return only 12 s later.
+- *Strict restores* never grant the ledger's exception, since no machine reboots in them.
+
+### The record
+
+Each run had `--hold_s 1 --scale 0.05`, which is a sweep of 3,000 rounds a second. The first six met each of the 101 faults once.
+
+| Run | Seed | Faults | Recorded rounds | Swept rounds | Devices' shots | Jobs | Violations |
+|---|---|---|---|---|---|---|---|
+| Part 1 of 5 | 62211 | 21 | 1,170,638 | 1,758,436 | 5,501 | 11 | 0 |
+| Part 2 | 62212 | 20 | 908,062 | 1,422,422 | 4,694 | 8 | 0 |
+| Part 3 | 62213 | 20 | 964,753 | 1,548,628 | 4,979 | 9 | 0 |
+| Part 4 | 62214 | 16 | 894,678 read | Not judged | Not read to the end | 4 | **18** |
+| The faults that part 4 didn't reach | 62214 | 4 | 270,165 | 438,240 | 1,482 | 3 | 0 |
+| Part 5 | 62215 | 20 | 1,049,774 | 1,674,374 | 5,129 | 10 | 0 |
+| After `init`, with `roll-back:1` and `:2` | 62401 | 6 | 329,787 | 523,588 | 1,590 | 4 | 0 |
+| After `init`, with `resume = "all"`, and both across a reboot | 62402 | 8 | 260,353 | 415,104 | 1,232 | 4 | 0 |
+
+In those runs the witness spoke only for the three rolled-back disks that had one, and for one truncated journal. At the highest load, one wait for a correction took 25 s, and one cluster took 46 s to be whole.
+
+| Restores | Seeds | Episodes with a minority harmed; a majority | Shots | Violations |
+|---|---|---|---|---|
+| As they are | 62501 to 62510 | 13; 7 | 3,587 | 0 |
+| Strict. Five schedules would have had the exception. | 62101 to 62112 | 17; 7 | 4,194 | 0 |
+
+An earlier start of the strict seeds was stopped for lack of disk space, after one had passed.
+
+### Two learners that never became voters
+
+Part 4's `flap:2` killed and wiped nodes 0 and 2 again and again, just after a kill of all. Node 2 then joined etcd as a learner, and stayed one until node 0 removed it, at `kLearnerLimit` (60 s). Node 0 joined, and the same happened to it.
+A third try had begun when the runner's 120 s ran out. Meanwhile streams went on, and the three voters served the catalog, but none of them was safe to stop. The learners' etcd logged nothing, and `status` gave `catching_up` with no problem.
+
+The other 17 violations only say that the streams weren't closed and read to their ends, since the runner stopped there. All that had been read was right.
+
+It didn't come again, so nothing shows whether it is new. The load was about 200, but the four clusters beside it went on through their faults.
+
+| To find the cause | Seconds to be whole after `flap:2` |
+|---|---|
+| This build, 12 times, seeds 62214 and 62215 | 0.7 to 12.0 |
+| 0.4.0's program, the same | 0.6 to 6.0 |
+| Part 4's last five faults with its seed, at a lower load | No violation |
+
+### Other checks
+
+| Check | Result |
+|---|---|
+| `night.toml` as a job of 60 s on five nodes with TLS, undisturbed and then with faults. Two nodes were killed for 16 s, one lost its disk, and later all processes were killed at once. | At scale 0.1, the same counts at all 391 points: 179,482 shots and 8,743 errors. At scale 0.4 too: 718,156 and 35,138, in 48 million rounds. Both kept up. The machine was too busy to try the full scale. |
+| `scripts/upgrade-test` from c5f07634 | Nothing was lost, of 20,625,778 rounds. The job had the sweep's 24,000 shots and 9,366 errors. |
+| 15 scripts of 0.4.0's bugs, two of them under real Slurm | 14 passed. The reboot of Slurm's first machine is a [known issue](../decisions/slurm.md). |
+| Their controls | 14 passed. That of `recover_ends_though_the_newest_node_is_starting` waits for a fork that a copy can no longer cause. |
+
+That script's copy in `tests/bugs/replaced` is as strict. Its trigger is the same, and it also checks the 20 shots. It passes with and without its control, and failed on 0.4.0 in one run of two.
+But it no longer takes `recover` through a fork. A variant that forks by a rollback and a reboot, with the old control, passed both ways.
+
+### Rehearsals, at 453af74d
+
+| Run | Result |
+|---|---|
+| `roll-back:1` and `:2` after `init`; `roll-back:2` across a reboot and `kill:5`, with `resume = "all"` | No violation. No producer opened before the holders returned. |
+| The control: `roll-back:2` across a reboot, without that key | **1,624 violations, as the [known exception](../../docs/internals/log.md#what-survives) predicts.** The producer opened at round 8,158 of 10,989. So the fault can show a loss. |
+| Strict restores, seeds 62101 to 62104 | **All four failed** at their first append, by the wrapper's mistake: each client process ran its `main` again. |
+| The forking variant's control | Passed |
+
+Not run: separate machines, a real reboot or snapshot, racks, `--replicas 3`, `--all_threads`, `scripts/faults upgrade`, and the soak.
