@@ -1553,6 +1553,7 @@ It didn't come again, so nothing shows whether it is new. The load was about 200
 | Check | Result |
 |---|---|
 | `night.toml` as a job of 60 s on five nodes with TLS, undisturbed and then with faults. Two nodes were killed for 16 s, one lost its disk, and later all processes were killed at once. | At scale 0.1, the same counts at all 391 points: 179,482 shots and 8,743 errors. At scale 0.4 too: 718,156 and 35,138, in 48 million rounds. Both kept up. The machine was too busy to try the full scale. |
+| The same for 40 s at full scale, at 87b333fd on a quiet machine | The same counts at all 391 points: 1,196,970 shots and 58,632 errors, in 80 million rounds. |
 | `scripts/upgrade-test` from c5f07634 | Nothing was lost, of 20,625,778 rounds. The job had the sweep's 24,000 shots and 9,366 errors. |
 | 15 scripts of 0.4.0's bugs, two of them under real Slurm | 14 passed. The reboot of Slurm's first machine is a [known issue](../decisions/slurm.md). |
 | Their controls | 14 passed. That of `recover_ends_though_the_newest_node_is_starting` waits for a fork that a copy can no longer cause. |
