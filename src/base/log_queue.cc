@@ -29,13 +29,17 @@ void write_whole(std::string_view text) {
 
 class LogQueue {
  public:
-  /// It is never destroyed, since its thread is never joined. A forked child starts an empty one.
+  /// It is never destroyed, since its thread is never joined. A forked child starts an empty one, but
+  /// only when it first logs: another thread may have held the allocator's lock at the fork.
   static LogQueue& get() {
-    static LogQueue* queue = [] {
-      pthread_atfork([] { flush_log(kLogPatience); }, nullptr, [] { queue = new LogQueue; });
+    static std::atomic<LogQueue*> queue = [] {
+      pthread_atfork([] { flush_log(kLogPatience); }, nullptr, [] { queue = nullptr; });
       return new LogQueue;
     }();
-    return *queue;
+    LogQueue* found = queue;
+    if (found != nullptr) return *found;
+    auto fresh = std::make_unique<LogQueue>();
+    return queue.compare_exchange_strong(found, fresh.get()) ? *fresh.release() : *found;
   }
 
   void add(std::string text) {
