@@ -554,3 +554,5 @@ Just after all running nodes had been healthy, `status` counted one voter too fe
 |---|---|---|
 | `Failover.RoundsTakeADetourToASlowNodeThatTheMajorityNeeds` | By reading: a client relays nothing while most of its links are slow, which a full machine makes them. With 48 tests at once, all 24 copies of it stalled. That code is 0.4.0's, whose recorded cost for it under ASan is 66 s. | The queue now runs it alone. The test is unchanged, but that is easier on it, and nobody else has judged this. The wait is a known issue. |
 | The set-up of a `ClientTest` | A node never answered. Its log was lost, and 200 repeats passed. The guess: that sanitizer makes `vfork` a `fork`, and the log's queue allocated in the child, which hangs if another thread had the allocator's lock. | A child now allocates its queue only when it logs. No test fails without that. |
+
+In the next run a test of `control` hung, and its stack showed that very fault, in the cache of names. That now allocates late too.

@@ -82,11 +82,14 @@ class NameBook {
   /// It is never destroyed, since searches may outlast `main`. A forked child starts an empty one: it lacks
   /// the threads of its parent's searches, and one of them may have held the lock.
   static NameBook& get() {
-    static NameBook* book = [] {
-      pthread_atfork(nullptr, nullptr, [] { book = new NameBook; });
+    static std::atomic<NameBook*> book = [] {
+      pthread_atfork(nullptr, nullptr, [] { book = nullptr; });  // The allocator may be locked too.
       return new NameBook;
     }();
-    return *book;
+    NameBook* found = book;
+    if (found != nullptr) return *found;
+    auto fresh = std::make_unique<NameBook>();
+    return book.compare_exchange_strong(found, fresh.get()) ? *fresh.release() : *found;
   }
 
   /// The known addresses. Without any it gives nothing, and wakes `waker` once `last_result` has news.
