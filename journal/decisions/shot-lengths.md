@@ -56,6 +56,17 @@ The price is that a producer with only an error model, or a pickled `Model`, mus
 **Any noise was not enough.** One error at the reset made a circuit noisy, though it showed nothing of the perfect rounds in the `dem` beside it.
 On 400 circuits, 27 of 572 lengths then shifted shots, and as many with only a noisy readout. With only heralds it was 12, and with only the data's noise 13.
 Python now asks that `dem` has the circuit's own edges, so that calibrated chances are still taken, or that it is a `Model` whose circuit is taken. None of those lengths shifts then. The price is that the right ones among them, up to 123, need `passes` too.
-C++ derives no error model from a circuit, so its `Device` still trusts the two to agree.
+
+**C++ has no Stim to derive an error model,** so its `Device` at first trusted the two to agree. Refusing every bare number there would have stopped right programs, and a `Model` doesn't say which circuit it came from.
+But the edges need no decomposition: `device/same_edges.cc` traces the detectors back through a short shot, and compares the errors that flip one or two of them with the model's edges.
+On 1,000 drawn circuits, each beside four copies with some noise taken out:
+
+| Lengths | Taken before | Now |
+|---|---|---|
+| 239 with one meaning, and the circuit's own model | 239 | 239 |
+| 4,704 in doubt, beside other noise | 208 | 0 |
+| 956 with one meaning, beside other noise | 924 | 36 |
+
+The last row is the price, as in Python: nothing that C++ is given tells those from the second. Python keeps its own check, since its `Model` knows its circuit.
 
 A C++ producer has only a model, so its length always counts the model's rounds.

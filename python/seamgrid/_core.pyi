@@ -174,6 +174,7 @@ class DeviceStream:
 
 class ShotLength:
     rounds: int
+    trusts_model: bool
     def __init__(self, rounds: int, /) -> None: ...
     @staticmethod
     def in_model_rounds(rounds: int, detectors: int | None, /) -> ShotLength: ...

@@ -94,6 +94,8 @@ class Device(DeviceStream):
         length = None if rounds is None else shot_length(rounds)
         if has_other_errors and rounds is not None and needs_a_check_of_its_own(dem, circuit, rounds):
             check_length_is_clear(_to.client, _core.StreamName(_to.user, _to.name), rounds, model)
+        if length is not None:
+            length.trusts_model = True  # It is the circuit's own, or has passed that check.
         if soft_readout and buffer:
             warnings.warn(
                 f"results that stay leaked for about {buffer} rounds, the given buffer, may multiply the "

@@ -4,6 +4,7 @@
 #include "device/circuit_converter.h"
 #include "device/circuit_interpreter.h"
 #include "device/round_count.h"
+#include "device/same_edges.h"
 
 namespace seamgrid {
 namespace {
@@ -38,8 +39,13 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
   const auto open = [&](const Model& decoded, device::ShotSteps steps,
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
-    device::check_length_is_clear(options.cluster, options.stream, model, wanted,
-                                  [&] { return device::doubt_about_rounds(circuit, model); });
+    device::check_length_is_clear(options.cluster, options.stream, model, wanted, [&]() -> std::string {
+      const std::string doubt = device::doubt_about_rounds(circuit, model);
+      if (!doubt.empty() || wanted.trusts_model) return doubt;
+      const Round compared = steps.sampled() != 0 ? steps.sampled() : model.source_length();
+      if (device::has_same_edges(circuit, model, compared)) return {};
+      return "the model has other edges than the circuit's noise gives, which can hide a perfect round";
+    });
     const bool has_choices = soft && soft->readout().has_choices();
     auto converter = std::make_unique<CircuitConverter>(std::move(steps), model, length, std::move(soft));
     converter->refuse_all(refusal);

@@ -19,9 +19,9 @@ struct Measurements {
 /// Raw measurements in, and corrected observables out. See docs/device.md.
 class Device final : public DeviceStream {
  public:
-  /// `circuit` is the text of a Stim circuit, whose noise doesn't matter. `model` has its detectors and
-  /// observables. Shots are as long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless,
-  /// or `ShotLength::of_passes`.
+  /// `circuit` is the text of a Stim circuit, and `model` has its detectors and observables. Shots are as
+  /// long as the circuit's, unless `rounds_per_shot` is set, which may be kEndless, or
+  /// `ShotLength::of_passes`. The circuit's noise matters only to a bare number.
   ///
   /// For soft readout (docs/soft-input.md), `soft_dem` is the text that `model` was compiled from. Each
   /// piece's probabilities then replace the circuit's own readout noise. The windows are widened for leaks,

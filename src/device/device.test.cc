@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "client/live_cluster.testing.h"
@@ -64,6 +65,20 @@ TEST_F(DeviceTest, PassesGiveTheShotsOfTheLongerCircuit) {
   append_until(device, record_.size());
   EXPECT_EQ(device.position().shot, kShots);
   EXPECT_EQ(device.position().index, 0);
+}
+
+TEST_F(DeviceTest, ABareLengthNeedsAModelOfTheCircuitsOwnNoise) {
+  const RepetitionCode code{5};
+  const std::string perfect_readout = std::regex_replace(code.circuit(20), std::regex(R"(M\(0.01\))"), "M");
+  const std::string only_a_noisy_reset =
+      "X_ERROR(0.01) 0\n" + std::regex_replace(code.circuit(20), std::regex("0.01"), "0");
+  const Model model = compile_model(std::regex_replace(code.dem(20), std::regex("0.01"), "0.02"), "code");
+  EXPECT_NO_THROW(Device(code.circuit(20), model, {}, 40));
+  for (const std::string& circuit : {perfect_readout, only_a_noisy_reset}) {
+    EXPECT_THAT([&] { Device(circuit, model, {}, 40); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("ShotLength::of_passes")));
+    EXPECT_NO_THROW(Device(circuit, model, {}, ShotLength::of_passes(39, circuit, model)));
+  }
 }
 
 TEST_F(DeviceTest, ClosingKeepsEveryRoundThatAnotherThreadAppended) {

@@ -27,6 +27,9 @@ struct ShotLength {
 
   Round rounds;
   bool is_bare = true;
+  /// A `Device` takes a bare number only if its model has the edges of its circuit's noise. Set this if the
+  /// model is known to have no perfect round that the circuit lacks.
+  bool trusts_model = false;
   std::optional<uint64_t> detectors;
 };
 

@@ -121,6 +121,7 @@ void bind_device(nb::module_& module) {
   nb::class_<ShotLength>(module, "ShotLength")
       .def(nb::init<Round>())
       .def_ro("rounds", &ShotLength::rounds)
+      .def_rw("trusts_model", &ShotLength::trusts_model)
       .def_static("in_model_rounds", &ShotLength::in_model_rounds, nb::arg(), nb::arg().none())
       .def_static("of_passes", &ShotLength::of_passes, WithoutGil());
   module.def("check_length_is_clear", &check_models_length, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),

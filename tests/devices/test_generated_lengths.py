@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import re
 import uuid
 from collections import Counter
 from collections.abc import Iterator
@@ -17,7 +18,9 @@ import stim
 
 import seamgrid as sg
 from devices.memory_styles import SURFACE, Style, memory
+from seamgrid import _core
 from seamgrid.circuits import error_model, modular_memory
+from seamgrid.device import _IN_PROCESS
 
 STYLES = int(os.environ.get("SEAMGRID_STYLES", 200))
 SHORT, LONG = 14, 26  # Passes.
@@ -193,3 +196,45 @@ def test_an_error_model_with_other_chances_takes_a_bare_length() -> None:
     meant = modular_memory(distance=3, rounds=30, p_bulk=0.002)
     for dem in error_model(calibrated), sg.Model.from_stim_circuit(calibrated):
         check_shots(sg.Device(given, dem=dem, rounds_per_shot=30), meant)
+
+
+def cpp_takes(circuit: stim.Circuit, source: stim.Circuit, rounds: int) -> bool:
+    """Whether a C++ `Device` takes the bare number, with a model that was compiled from `source`."""
+    model = sg.Model.from_stim_circuit(source)._compiled
+    try:
+        options = _IN_PROCESS.options(None)
+        _core.Device(str(circuit), model, options, _core.ShotLength(rounds), None, keeps_windows=False)
+    except sg.Error:
+        return False
+    return True
+
+
+def other_noises(circuit: stim.Circuit) -> Iterator[stim.Circuit]:
+    yield stim.Circuit("X_ERROR(0.01) 0") + circuit.without_noise()
+    for dropped in "DEPOLARIZE1", "X_ERROR|DEPOLARIZE1|DEPOLARIZE2", "X_ERROR|HERALDED_ERASE":
+        yield stim.Circuit(re.sub(rf"({dropped})\([^)]*\)", r"\1(0)", str(circuit)))
+
+
+def test_cpp_takes_a_bare_length_beside_other_noise_only_if_the_models_own_circuit_does() -> None:
+    found = Counter[str]()
+    for style in map(Style.drawn, range(STYLES)):
+        short = memory(style, SHORT)
+        for rounds in style.counts(LONG):
+            is_clear = True
+            try:
+                sg.Device(short, rounds_per_shot=rounds)
+            except sg.Error:
+                is_clear = False
+            assert cpp_takes(short, short, rounds) == is_clear, style
+            for circuit in other_noises(short):
+                is_taken = cpp_takes(circuit, short, rounds)
+                assert is_clear or not is_taken, style
+                found[f"clear {is_clear}, taken {is_taken}"] += 1
+    print(found)
+    assert found["clear True, taken True"]
+
+
+@pytest.mark.parametrize(("own", "wanted"), [(1, 1), (3, 3), (12, 30)])
+def test_cpp_takes_a_bare_length_for_the_usual_memories(own: int, wanted: int) -> None:
+    for circuit in usual_memories(own):
+        assert cpp_takes(circuit, circuit, wanted), circuit
