@@ -79,6 +79,19 @@ void ConsumerHandle::read_from(const Position& position) {
   thread_.post([this, position] { core_->read_from(position); });
 }
 
+wire::Notes ConsumerHandle::read_notes(Round from) {
+  const Call<Requests::Response> call(thread_, [&](ClientCore& core, Callback<Requests::Response> done) {
+    return core.requests().ask_any({.body = wire::HasModel{core_->id(), wire::NotesWanted{from}},
+                                    .timeout = {core.loop().now(), Client::kCatalogTimeout},
+                                    .preferred = core_->replicas()},
+                                   std::move(done));
+  });
+  Requests::Response response = call.get(client_->options().check_interrupt);
+  if (!response.answer.notes)
+    throw Error("{}: its notes can be read only once its replicas are upgraded", title());
+  return *std::move(response.answer.notes);
+}
+
 void ConsumerHandle::check_alive() {
   const Lock lock(mutex_);
   check(status_.read().failure);

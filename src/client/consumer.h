@@ -21,6 +21,9 @@ class ConsumerHandle final : public StreamHandle {
   bool wait_until_open(Duration timeout);
   /// See `ConsumerCore::read_from`.
   void read_from(const Position& position);
+  /// The notes (rounds/notes.h) of one or more batches, from the one that holds round `from`. That round must
+  /// have been read, and not confirmed.
+  wire::Notes read_notes(Round from);
 
   // As in `Consumer`.
 

@@ -86,6 +86,20 @@ bool tells_of_choices(ByteView cursor_state) try {
   return false;  // It isn't a circuit's device's.
 }
 
+bool makes_choice(const Blob& bytes) try {
+  const auto note = unpack<Note>(bytes.view());
+  return note.format == kFormat &&
+         std::ranges::any_of(note.readings, [](const Reading& each) { return !each.changes.empty(); });
+} catch (const Error&) {
+  return false;  // It isn't a device's.
+}
+
+[[noreturn]] void refuse_plain_reader() {
+  throw Error(
+      "the stream's flip probabilities choose which observables some edges flip, and only its device knows "
+      "them: open it with `open_device`");
+}
+
 }  // namespace
 
 std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model,
@@ -96,12 +110,13 @@ std::unique_ptr<Interpreter> make_circuit_interpreter(const Model& model,
 
 void check_edges_suffice(const Model& model, ByteView cursor_state) {
   if (model.steering() != Steering::kWeights) return;
-  // An earlier release's cursor doesn't tell, and a noiseless result's choice doesn't show in the model.
+  // A noiseless result's choice doesn't show in the model.
   const auto has_rivals = [](const RoundKind& kind) { return !kind.rivals.empty(); };
-  if (std::ranges::none_of(model.kinds(), has_rivals) && !tells_of_choices(cursor_state)) return;
-  throw Error(
-      "the stream's flip probabilities choose which observables some edges flip, and only its device knows "
-      "them: open it with `open_device`");
+  if (std::ranges::any_of(model.kinds(), has_rivals) || tells_of_choices(cursor_state)) refuse_plain_reader();
+}
+
+void check_makes_no_choice(std::span<const Blob> notes) {
+  if (std::ranges::any_of(notes, makes_choice)) refuse_plain_reader();
 }
 
 }  // namespace seamgrid::device

@@ -112,7 +112,8 @@ class PartConsumer {
         width_((model_.observable_count() + 7) / 8),
         doubts_cursor_(!cursor_by_python && is_doubtful(handle().saved(), model_)),
         tracker_(model_, first_total()),
-        taken_until_(handle().saved().progress.position) {
+        taken_until_(handle().saved().progress.position),
+        notes_checked_until_(taken_until_.round) {
     if (finds_gaps) gaps_.emplace(model_, handle().rule());
   }
   PartConsumer(const PartConsumer&) = delete;
@@ -124,7 +125,7 @@ class PartConsumer {
   ConsumerHandle& handle() const { return **consumer_; }
   const Model& model() const { return model_; }
   bool doubts_cursor() const { return doubts_cursor_; }
-  bool finished() const { return handle().finished() && unread_.empty(); }
+  bool finished() const { return handle().finished() && !arrived_ && unread_.empty(); }
 
   auto saved() const {
     const roundlog::SavedCursor cursor = handle().saved();
@@ -275,10 +276,11 @@ class PartConsumer {
     stream.check_alive();
     while (unread_.empty()) {
       if (damage_) std::rethrow_exception(damage_);
-      std::optional<CorrectionBatch> batch;
-      wait_for(timeout, [&](Duration time) { return (batch = stream.read(time)) || stream.finished(); });
-      if (!batch) return false;
-      add(*batch);
+      wait_for(timeout, [&](Duration time) {
+        return arrived_ || (arrived_ = stream.read(time)) || stream.finished();
+      });
+      if (!arrived_) return false;
+      add_arrived();
     }
     return true;
   }
@@ -287,11 +289,22 @@ class PartConsumer {
   bool has_more() {
     const size_t before = unread_.size();
     try {
-      if (const auto batch = damage_ ? std::nullopt : handle().read(Duration::zero())) add(*batch);
+      if (!damage_ && (arrived_ || (arrived_ = handle().read(Duration::zero())))) add_arrived();
     } catch (const Error&) {
       return false;
     }
     return unread_.size() > before;
+  }
+
+  /// If it throws, the batch stays for the next call.
+  void add_arrived() {
+    while (model_.steering() == Steering::kWeights && notes_checked_until_ < arrived_->extent.end().round) {
+      const GilReleased released;
+      const wire::Notes page = handle().read_notes(notes_checked_until_);
+      device::check_makes_no_choice(page.notes);
+      notes_checked_until_ = page.until;
+    }
+    add(*std::exchange(arrived_, std::nullopt));
   }
 
   void add(const CorrectionBatch& corrections) {
@@ -325,9 +338,11 @@ class PartConsumer {
   const bool doubts_cursor_;  ///< Then the shot that was under way has failed.
   ShotTracker tracker_;
   std::optional<StreamGaps> gaps_;
-  std::deque<Parts> unread_;  ///< Invariant: each has a part that isn't taken.
-  size_t peeked_ = 0;         ///< In parts.
+  std::optional<CorrectionBatch> arrived_;  ///< It follows `unread_`, once its notes are checked.
+  std::deque<Parts> unread_;                ///< Invariant: each has a part that isn't taken.
+  size_t peeked_ = 0;                       ///< In parts.
   Position taken_until_;
+  Round notes_checked_until_;  ///< Of a soft stream.
   std::exception_ptr damage_;  ///< A batch was malformed, so nothing may follow it.
   bool busy_ = false;
 };

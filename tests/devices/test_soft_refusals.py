@@ -1,5 +1,6 @@
 """Soft input and new noise are refused where they would give a wrong answer, and nowhere else."""
 
+import subprocess
 import uuid
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 import stim
 
+from harness import release
 from seamgrid import ENDLESS, Cluster, Decoder, Device, Error, Program
 from soft_readout import noisy_memory
 
@@ -153,15 +155,17 @@ def test_a_device_that_is_reopened_in_a_leak_still_refuses_it(cluster_file: Path
     assert list(device)[-1].sealed
 
 
+# No error of this model flips what a wrong second result does.
+HIDDEN_CHOICE = "X_ERROR(0.01) 0 \n M 0 1 \n DETECTOR rec[-1] rec[-2] \n OBSERVABLE_INCLUDE(0) rec[-1]"
+
+
 @pytest.mark.parametrize("readout", [0.02, 0])
 def test_a_plain_consumer_is_refused_where_chances_choose_observables(
     cluster_file: Path, readout: float
 ) -> None:
     circuit = noisy_memory(2, 0.001, readout, 4)
-    if readout == 0:  # No error of this model flips what a wrong result does.
-        circuit = stim.Circuit(
-            "X_ERROR(0.01) 0 \n M 0 1 \n DETECTOR rec[-1] rec[-2] \n OBSERVABLE_INCLUDE(0) rec[-1]"
-        )
+    if readout == 0:
+        circuit = stim.Circuit(HIDDEN_CHOICE)
     client, name, erased = (
         Cluster(cluster_file),
         uuid.uuid4().hex,
@@ -174,6 +178,56 @@ def test_a_plain_consumer_is_refused_where_chances_choose_observables(
     with pytest.raises(Error, match="open_device"):
         client.open_consumer(name)
     assert [update.observables[0] for update in device if update.completes_shot] == [False] * len(erased)
+
+
+OLD_SOFT_DEVICE = """
+import sys, seamgrid, stim
+device = seamgrid.Cluster(sys.argv[1]).open_device(sys.argv[2], stim.Circuit(sys.argv[3]), soft_readout=True)
+for erased in map(int, sys.stdin):
+    bits = [[k == erased for k in range(2)]]
+    device.append_measurements(bits, flip_probabilities=[[0.5 if bit else 1e-6 for bit in bits[0]]])
+    device.flush()
+    print(flush=True)
+"""
+
+
+@pytest.mark.parametrize("opens_first", [False, True])
+def test_a_plain_consumer_stops_where_the_chances_of_c5f07634_chose_observables(
+    cluster_file: Path, opens_first: bool
+) -> None:
+    """That release's cursor doesn't tell of choices, and its device may make the first at any time."""
+    client, name = Cluster(cluster_file), uuid.uuid4().hex
+    command = [
+        release("c5f07634") / ".venv/bin/python",
+        "-c",
+        OLD_SOFT_DEVICE,
+        cluster_file,
+        name,
+        HIDDEN_CHOICE,
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as device:
+
+        def append_shot(erased: int) -> None:
+            assert device.stdout
+            print(erased, file=device.stdin, flush=True)
+            assert device.stdout.readline() == "\n"
+
+        append_shot(erased=0)
+        if not opens_first:
+            append_shot(erased=1)
+        consumer = client.open_consumer(name)
+        if opens_first:
+            assert not consumer.read(120).observables[0]
+            append_shot(erased=1)
+
+        def read_on() -> None:
+            for correction in consumer:
+                assert correction.observables[0] == (correction.shot == 1)
+                assert correction.shot == 0
+
+        for _ in range(2):
+            with pytest.raises(Error, match="open_device"):
+                read_on()
 
 
 def test_a_plain_consumer_predicts_other_soft_streams_as_their_devices_do(cluster_file: Path) -> None:

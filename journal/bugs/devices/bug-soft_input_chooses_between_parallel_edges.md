@@ -21,6 +21,14 @@ It reads no notes, so it went by the mean noise's choices. With each result of a
 Two signs tell such a stream. A model with rivals shows it for any release's streams. But a noiseless result can have a choice that no error of the model shows, so a device with choices also saves a cursor that says so, before its first round.
 **A wrong guess:** that any device's cursor already turned a plain consumer away. One may take over between shots.
 
-**What remains.** A stream of the second kind that only 0.4.0 has opened isn't recognised. A C++ consumer gives only edges, which are right.
+**A device of 0.4.0 saves no such cursor,** so a stream of the second kind that only it had opened was still mispredicted. Its notes do have each choice.
+So a plain consumer of any soft stream now reads the notes of each batch before it predicts, and stops at the first page of notes with a choice. That costs one request for each MiB of stored rounds, or for each batch when it keeps up.
 
-**Test:** `test_a_plain_consumer_is_refused_where_chances_choose_observables`, for both signs.
+| Other option | Why not |
+|---|---|
+| Refuse every soft stream whose cursor doesn't say that it has no choices | It withholds nearly all of 0.4.0's soft streams, which are predicted rightly. |
+| Search the notes once, on opening | A device that is still running may make its first choice later. |
+
+A C++ consumer gives only edges, which are right.
+
+**Test:** `test_a_plain_consumer_is_refused_where_chances_choose_observables`, for both signs, and `test_a_plain_consumer_stops_where_the_chances_of_c5f07634_chose_observables`.

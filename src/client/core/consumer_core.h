@@ -59,6 +59,8 @@ class ConsumerCore final : public StreamEnd {
   void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
   void on_acknowledged(const Position& saved, Time now);
   void review(Time now);
+  std::vector<NodeId> replicas() const { return cursor_writer_.placement().members(); }
+
   /// Adds the stream to the report for each of its replicas, and lets it follow their loads.
   void report(std::map<NodeId, wire::Reading>& reports, Time now);
   /// Its next report may wait, since the replicas' picture of it is nearly right.
