@@ -237,7 +237,8 @@ def why_apart(points: Sequence[Point]) -> str:
         return (
             f"{first.origin} and {second.origin} may be from either side of release 0.3.0, which decodes "
             "some files better: give their directories, and if that isn't enough, run their workloads "
-            "again, which keeps the counts that hold"
+            "again, which keeps the counts that hold. If two files lack labels or share a chosen seed, and "
+            "you know that one release counted both, join them with `sinter combine A.csv B.csv > both.csv`"
         )
     return ""
 

@@ -22,7 +22,7 @@ class Era:
     """Points of equal eras were all counted before `MATCHING_RELEASE`, or all by that release."""
 
     release: int = 0  # 0 if it isn't known.
-    first_runs: frozenset[str] = frozenset()  # If it isn't: as in `History`.
+    origins: frozenset[str] = frozenset()  # If it isn't: as in `History`.
 
 
 @dataclass(frozen=True)
@@ -31,8 +31,9 @@ class History:
     holds_to: int = 0  # The newest version of the rules that is known to give its counts.
     repeats: int = 0  # These two measure a file's length, as in run.json. 0 if unknown.
     steps: int = 0
-    # The labels of unknown directories' first runs. Shots from before 0.3.0 get such a label too.
-    first_runs: frozenset[str] = frozenset()
+    # Where its shots are from, if either release may have counted them: a first run whose seed was drawn
+    # afresh, since shots from before 0.3.0 get that label too, or else the file that has the row.
+    origins: frozenset[str] = frozenset()
 
     def __or__(self, other: "History") -> "History":
         return History(
@@ -40,7 +41,7 @@ class History:
             max(self.holds_to, other.holds_to),
             self.repeats or other.repeats,
             self.steps or other.steps,
-            self.first_runs | other.first_runs,
+            self.origins | other.origins,
         )
 
     @property
@@ -50,7 +51,7 @@ class History:
             return None
         if self.releases:
             return Era(min(self.releases))
-        return Era(first_runs=self.first_runs) if self.first_runs else None
+        return Era(origins=self.origins) if self.origins else None
 
 
 def _of_release(release: int) -> History:
@@ -79,6 +80,7 @@ def stating(row: sinter.TaskStats, history: History | None) -> sinter.TaskStats:
 
 
 def histories(
+    source: str,
     records: Iterable[Mapping[str, Any]],
     rows: Iterable[tuple[str, int, set[str], History | None]],
     own: Mapping[str, Container[str]],
@@ -100,7 +102,8 @@ def histories(
         if stated:
             found[strong_id] |= stated
         if not labels:
-            found[strong_id] |= History(frozenset({MATCHING_RELEASE - 1}))
+            # Releases before 0.3.0 wrote no labels, and `sinter combine` can strip those of later ones.
+            found[strong_id] |= History(origins=frozenset({source}))
         for label in labels:
             by_run[label].add((version, strong_id))
     for label, points in by_run.items():
@@ -111,7 +114,9 @@ def histories(
         if number.isdecimal() and number != "1":
             unknown = History(frozenset({MATCHING_RELEASE}), holds_to)
         else:
-            unknown = History(holds_to=holds_to, first_runs=frozenset({label}))
+            unknown = History(
+                holds_to=holds_to, origins=frozenset({label if is_one_run else f"{label} {source}"})
+            )
         for _, strong_id in points:
             found[strong_id] |= of_run.get(label, unknown) if label in own.get(strong_id, ()) else unknown
     return found

@@ -59,7 +59,7 @@ def _experiment(point: Point) -> str:
     apart = ("user", "file", "noise_id") if "noise_id" in point.metadata else ("user",)
     metadata = {key: value for key, value in point.metadata.items() if key not in apart}
     era = None if point.experiment else point.era
-    model = [point.circuit, era and [era.release, sorted(era.first_runs)]]
+    model = [point.circuit, era and [era.release, sorted(era.origins)]]
     return json.dumps(
         [point.decoder, point.estimator, metadata, "noise_id" in point.metadata and model],
         sort_keys=True,

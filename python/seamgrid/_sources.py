@@ -104,6 +104,7 @@ def read_source(path: Path) -> Source:
                 if "split" in point
             },
             histories(
+                str(path),
                 records,
                 (
                     (key, version_of(row.decoder), {run for run, *_ in labels_of(row)}, stated_by(row))

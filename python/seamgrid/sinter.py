@@ -55,13 +55,13 @@ class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
 
 
 class _UnderFormerName(SinterDecoder):
-    """Adds to rows of the name that 0.3.0 used, where it gives the same counts."""
+    """Adds to rows of the first name, but only where every release that had it gives the same counts."""
 
     def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
         compiled = super().compile_decoder_for_dem(dem=dem)
-        if deciding_version(compiled.decoder.rule, compiled.decoder.model._compiled) == _REVISED_VERSION:
+        if deciding_version(compiled.decoder.rule, compiled.decoder.model._compiled) > RULE_VERSION:
             raise Error(
-                "this rule now decodes this model better than its earlier rows show, and sinter would add "
+                "this rule now decodes this model better than earlier rows may show, and sinter would add "
                 f"them up; end its name in -{_REVISED_VERSION}, not -{RULE_VERSION}"
             )
         return compiled

@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -206,6 +208,44 @@ def test_sinter_gets_other_counts_only_under_another_name() -> None:
     assert decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=alike)
     with pytest.raises(Error, match="end its name in -6"):
         decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=changed)
+
+
+@pytest.mark.parametrize("rule", ["plain", "correlated", "accurate", "ensemble"])
+def test_sinter_adds_nothing_to_the_floquet_rows_of_union_find(rule: str) -> None:
+    changed, alike = (each.detector_error_model(decompose_errors=True) for each in (hubs(), repetition(3, 3)))
+    assert decoders()[f"seamgrid-{rule}-6"].compile_decoder_for_dem(dem=changed)
+    assert decoders()[f"seamgrid-{rule}-2"].compile_decoder_for_dem(dem=alike)
+    with pytest.raises(Error, match="end its name in"):
+        decoders()[f"seamgrid-{rule}-2"].compile_decoder_for_dem(dem=changed)
+
+
+def stripped(row: sinter.TaskStats) -> sinter.TaskStats:
+    return replace(row, custom_counts=Counter())
+
+
+def test_files_without_labels_join_no_two_releases(tmp_path: Path) -> None:
+    old, new, same, now = (
+        of_sizes(tmp_path / user, {d: floquet(d, 2, 0.005, 3)}, user=user)
+        for user, d in (("ada", 6), ("bob", 9), ("cy", 6), ("di", 9))
+    )
+    now.run(None, "--plots=false")
+    rows = [run_by("843e18f", old), run_by("c689fd7a", new), run_by("c689fd7a", same), *now.stats()]
+    bare = [write(tmp_path / f"{i}.csv", [stripped(row)]) for i, row in enumerate(rows)]
+    assert fitted(bare[0], bare[1]) == fitted(old.out, bare[1]) == []
+    assert len(read_points([bare[0], bare[2]])) == 2
+    assert fitted(write(tmp_path / "both.csv", [stripped(rows[0]), stripped(rows[3])])) == []
+    assert fitted(write(tmp_path / "one.csv", [stripped(rows[2]), stripped(rows[1])])) == [[6, 9]]
+
+
+def test_two_files_of_one_chosen_seed_join_no_two_releases(tmp_path: Path) -> None:
+    old, new = (of_sizes(tmp_path / str(d), {d: floquet(d, 2, 0.005, 3)}) for d in (6, 9))
+    for sweep in (old, new):
+        sweep.workload.write_text(sweep.workload.read_text().replace(str(2**40), "1"))
+    row = run_by("843e18f", old)
+    run_release("c689fd7a", sweep_of(old.out.parent, repetition(3, 3)))  # It labels the old rows.
+    (labelled,) = (each for each in old.stats() if each.strong_id == row.strong_id)
+    files = write(tmp_path / "a.csv", [labelled]), write(tmp_path / "b.csv", [run_by("c689fd7a", new)])
+    assert fitted(*files) == []
 
 
 def test_a_shared_seed_shows_no_shared_release(tmp_path: Path) -> None:

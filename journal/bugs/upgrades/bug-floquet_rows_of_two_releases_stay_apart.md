@@ -13,6 +13,8 @@ Until then `analyze` refuses to fit it with files that only earlier releases ran
 It can't see this in a bare copy of a file whose old rows a later release has labelled, and nor can sinter.
 0.3.0 gave old rows the label of the first run, so that file differs only in hashes and counts from one with two runs of 0.3.0 (`tests/bugs/fixed/bare_floquet_rows_of_two_releases_stay_apart.py`). Refusing it would refuse the bare rows of every sweep of files that 0.3.0 extended by a distance.
 
+[A later entry](bug-bare_floquet_rows_of_two_releases_stay_apart.md) closes those, and sinter's name.
+
 **Tests.** `test_rows_of_releases.py`, with the earlier releases' own programs.
 
 **Cost.** A family's smallest circuits [may have another name](../sweeps/bug-a_floquet_sweep_keeps_its_smallest_distance.md) than its larger ones. A program that picks Floquet rows by the old name needs the new one.
