@@ -59,6 +59,7 @@ void Placer::catalog_is_current(uint64_t revision) {
   const Standing standing = store_.node().knows_all_streams ? Standing::kRestarted : Standing::kLost;
   for (const auto& [stream, placement] : std::exchange(unplaced_, {}))
     adopt(stream, placement, placement.version > revision ? Standing::kVoter : standing);
+  SG_CHECK(unplaced_.empty());
   note_all_streams_known();
   store_.note_all_placed();
 }

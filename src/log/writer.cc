@@ -475,6 +475,8 @@ void Writer::on_deadline(Time now) {
   wake_at(commits_due_);
   forget_old_entries(now);
   for (Follower& follower : followers_) {
+    SG_CHECK(!follower.is_full || follower.refusal);
+    SG_CHECK(!follower.lacks_commit || commits_due_ != Time::max());
     if (follower.due <= now) probe(follower, now);
     wake_at(follower.due);
   }

@@ -1,5 +1,7 @@
 #include "log/replication/held_probes.h"
 
+#include "base/error.h"
+
 namespace seamgrid::roundlog {
 namespace {
 
@@ -43,6 +45,7 @@ std::vector<HeldProbes::Probe> HeldProbes::release() {
   std::vector<Probe> probes;
   for (auto at = held_.begin(); at != held_.end();) {
     auto& [stream, held] = *at;
+    SG_CHECK(unfed_.contains(stream) && store_.find(stream) != nullptr);
     if (host_.now() - held.came > kLifetime) {
       at = held_.erase(at);
     } else if (must_wait(*store_.find(stream), held)) {

@@ -1,5 +1,7 @@
 #include "log/replication/mender.h"
 
+#include "base/error.h"
+
 namespace seamgrid::roundlog {
 namespace {
 
@@ -22,6 +24,7 @@ void Mender::tick(Time now) {
     // The one tried least, so that an entry with no good copy doesn't hold up the rest.
     const auto failures = [](const auto& unreadable) { return unreadable.second.failures; };
     const Index index = std::ranges::min_element(replica.unreadable, {}, failures)->first;
+    SG_CHECK(index >= replica.first() && index < replica.commit() && !replica.slot(index).payload);
     if (reading_.insert(replica.id).second) read_again(replica.id, index);
     for (const NodeId node : replica.votes.placement.members()) {
       if (node != options_.self && peers_.is_lively(node)) fetch(replica, index, node);

@@ -66,6 +66,10 @@ class Rejoin {
   void on_response(NodeId from, Replica& replica, const RecoveryResponse& response);
 
  private:
+  /// A node may be heard and yet never answer, as with a full disk, or without the catalog. This is just over
+  /// the 3 s after which it calls its own disk stuck.
+  static constexpr uint32_t kMostUnanswered = 22;
+
   struct Attempt {
     uint64_t nonce = 0;
     Incarnation incarnation = 0;  ///< 0 while it finds out the last.
@@ -123,6 +127,8 @@ class Rejoin {
   /// For a lost replica that all have answered, and whose clients opened after a resumption that an intact
   /// one missed. They outrank that one's if their history goes on, and otherwise its producer is forgotten.
   void choose_owners(Replica& replica, const Attempt& attempt);
+  static bool yield_to_owners_of(const std::vector<Summary>& voters, const std::array<Epoch, 2>& when_asked,
+                                 Replica& replica);
   void give_up_claims(Replica& replica, const Attempt& attempt);
   void discard(Replica& replica, Attempt& attempt);
   /// Whether the latest cursor among the answers is behind what was released or discarded before they were

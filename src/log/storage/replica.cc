@@ -150,6 +150,7 @@ bool Replica::note_model_of(const RoundBatch& batch) {
 }
 
 void Replica::commit_to(Index index) {
+  SG_CHECK(first() <= commit() && commit() <= end());
   if (index > commit()) committed_ = checkpoint_at(std::min(index, end()));
 }
 
