@@ -85,6 +85,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A disk that may have gone back votes nowhere until it is confirmed](decisions/suspect-disks.md)
 - [A sweep's numbers, and keeping them](decisions/sweep-results.md)
 - [The sweep's threads](decisions/sweep-threads.md)
+- [Thin entries: a majority gets the bytes, and the rest only marks](decisions/thin-entries.md)
 - [Who gets a core when all are busy](decisions/thread-ranks.md)
 - [Graphs without a unit are decoded by their true ratios](decisions/true-ratios.md)
 - [Two histories](decisions/two-histories.md)
