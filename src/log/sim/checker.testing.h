@@ -27,6 +27,8 @@ class Checker {
   void producer_opened(Endpoint producer, const Position& at, const Known& before);
   /// The end of all that is known to be saved.
   Position end() const { return end_; }
+  /// By where each starts.
+  const std::map<Position, RoundBatch>& saved_batches() const { return saved_; }
 
   /// A cursor that follows `parent`.
   SavedCursor make_cursor(const SavedCursor& parent, const Progress& progress);

@@ -29,6 +29,8 @@ class Faults {
   /// Starts a fault, if one is allowed now. It ends by itself.
   void strike();
   bool are_over();
+  /// The nodes that have lost data, and aren't known to be whole again.
+  const std::set<NodeId>& forgetful() const { return forgetful_; }
   /// Harms a minority, or cuts one link, until `heal`. Every node may restart meanwhile.
   void strike_for_good();
   void heal();

@@ -71,6 +71,12 @@ TEST(Simulation, KeepsEveryPromiseWhileCommitsWait) {
     EXPECT_EQ(simulate(seed, {.commits_wait = true}).violation, "") << "seed " << seed;
 }
 
+TEST(Simulation, KeepsEachRoundsBytesOnAMajorityOfDisks) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 8); ++seed)
+    EXPECT_EQ(simulate(seed, {.checks_disks = true}).violation, "") << "seed " << seed;
+}
+
 class UnseenRollbacks : public testing::TestWithParam<Rollbacks> {};
 
 TEST_P(UnseenRollbacks, LoseNothing) {

@@ -7,6 +7,7 @@
 
 #include "log/sim/clients.testing.h"
 #include "log/sim/faults.testing.h"
+#include "log/sim/majority.testing.h"
 
 namespace seamgrid::roundlog::sim {
 namespace {
@@ -40,7 +41,7 @@ class Simulation {
       : cluster_(cluster),
         world_(cluster.world),
         replicas_(replicas),
-        commits_wait_(options.commits_wait),
+        options_(options),
         faults_(cluster, options.rollbacks != Rollbacks::kNone ? Faults::Reach::kRollbacks : pick_reach(),
                 (replicas - 1) / 2) {}
 
@@ -53,9 +54,12 @@ class Simulation {
       if (world_.chance(fault_chance)) faults_.strike();
       change_streams();
       for (auto& [stream, load] : loads_) drive(stream, load);
+      if (options_.checks_disks && world_.chance(0.02))
+        require_bytes_on_majority(cluster_, faults_.forgetful());
     }
     world_.mishap = 0;
     await("the nodes to recover", [&] { return faults_.are_over(); });
+    if (options_.checks_disks) require_bytes_on_majority(cluster_);
     finish_clients();
     outlast_faults();
     close_streams();
@@ -125,7 +129,7 @@ class Simulation {
       if (interrupted || world_.chance(0.002)) producer.seal();
       if (world_.chance(0.00005)) producer.close();
       if (producer.writer.state() != Writer::State::kOpen || !world_.chance(load.offer_chance)) continue;
-      if (commits_wait_ && world_.chance(0.1))
+      if (options_.commits_wait && world_.chance(0.1))
         producer.writer.share_commits({static_cast<NodeId>(world_.below(cluster_.nodes.size()))});
       const uint32_t rounds = 1 + world_.below(load.most_rounds);
       if (producer.offer(rounds, world_.below(world_.chance(0.05) ? 6000 : 300)))
@@ -241,7 +245,7 @@ class Simulation {
   Cluster& cluster_;
   World& world_;
   const uint32_t replicas_;
-  const bool commits_wait_;
+  const SimulationOptions options_;
   Faults faults_;
   std::map<StreamId, Load> loads_;
 };

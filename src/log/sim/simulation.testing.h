@@ -17,6 +17,7 @@ struct SimulationOptions {
   bool trace = false;
   bool commits_wait = false;  ///< See `Writer::share_commits`.
   Rollbacks rollbacks = Rollbacks::kNone;
+  bool checks_disks = false;  ///< See `require_bytes_on_majority`.
 };
 
 /// Runs a cluster under random load and faults, heals it, and checks that it recovers and falls quiet. The

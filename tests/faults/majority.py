@@ -1,0 +1,53 @@
+"""Checks, from the disks of stopped nodes, that each acknowledged batch's bytes are on a majority.
+
+On each node:   build/src/log/log_holdings DATA_DIRECTORY/journal > NODE_ID.jsonl
+Then anywhere:  python tests/faults/majority.py 0.jsonl 1.jsonl ...
+
+It covers each batch that some disk knows to be committed and none knows to be released. The disks can't tell
+whether a stream's last few batches were acknowledged. Those have their bytes wherever they are.
+"""
+
+import json
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+
+@dataclass
+class Census:
+    copies: Counter[int] = field(default_factory=Counter)  # How many batches have each number of copies.
+    short: list[str] = field(default_factory=list)  # The batches that are on no majority.
+
+
+def count_copies(holdings: dict[int, str]) -> Census:
+    """`holdings` is what `log_holdings` printed for each node. One that is left out holds nothing."""
+    streams: dict[tuple[int, int], dict[int, dict[str, Any]]] = defaultdict(dict)
+    for node, text in holdings.items():
+        for copy in map(json.loads, text.splitlines()):
+            streams[copy["stream"], copy["token"]][node] = copy
+    census = Census()
+    for (stream, _), copies in streams.items():
+        replicas = max(copies.values(), key=lambda copy: copy["placement"])["replicas"]
+        needed_from = max(copy["needed_from"] for copy in copies.values())
+        entries = [(node, entry) for node, copy in copies.items() for entry in copy["entries"]]
+        held = Counter(entry["hash"] for node, entry in entries if entry["held"] and node in replicas)
+        needed = {e["hash"]: e["end"] for _, e in entries if e["committed"] and e["end"] > needed_from}
+        for mark, end in needed.items():
+            census.copies[held[mark]] += 1
+            if 2 * held[mark] <= len(replicas):
+                census.short.append(f"stream {stream}, before round {end}: {held[mark]} of {len(replicas)}")
+    return census
+
+
+def main(paths: list[Path]) -> int:
+    census = count_copies({int(path.stem): path.read_text() for path in paths})
+    for copies, batches in sorted(census.copies.items()):
+        print(f"{batches} batches have {copies} copies")
+    print(*census.short[:20], f"{len(census.short)} batches are on no majority", sep="\n")
+    return 1 if census.short or not census.copies else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main([Path(argument) for argument in sys.argv[1:]]))
