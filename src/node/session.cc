@@ -1,6 +1,7 @@
 #include "node/session.h"
 
 #include "base/log.h"
+#include "base/overloaded.h"
 #include "base/prefetch.h"
 #include "control/credentials.h"
 #include "control/own_place.h"
@@ -15,15 +16,6 @@ constexpr Duration kHelloTimeout = 30s;
 /// Of a frame from a caller who isn't admitted.
 constexpr size_t kLongestHello = size_t{8} << 10;
 constexpr Duration kRejectionLinger = 1s;
-constexpr Duration kParkTimeout = 10s;
-/// A node that takes longer to find a stream in the catalog may be cut off from the others.
-constexpr Duration kDeclineUnknownAfter = 200ms;
-/// Twice the time between a client's reports on its consumers.
-constexpr Duration kReportIsOverdueAfter = 200ms;
-/// The longest that a client's other messages speak for a job's stream.
-constexpr Duration kLongestQueue = 10s;
-constexpr size_t kMaxParkedBytes = size_t{32} << 20;
-constexpr size_t kParkedOverhead = 512;
 constexpr size_t kMaxOpenRequests = 4096;
 /// So many streams fit in the first-level cache. See journal/measurements/batch-cost.md.
 constexpr size_t kPrefetchedTogether = 16;
@@ -43,10 +35,7 @@ std::optional<StreamId> stream_of(const wire::ToNode& message) {
 Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection)
     : parts_(parts),
       id_(id),
-      channel_(parts.loop, parts.traffic, std::move(connection),
-               [this] {
-                 for (const auto& [stream, subscription] : subscriptions_) subscription->pump();
-               }),
+      channel_(parts.loop, parts.traffic, std::move(connection), [this] { subscriptions_.pump(); }),
       ahead_(dynamic_cast<const FramesAhead*>(channel_.connection().get())),
       close_at_(parts.loop.now() + kHelloTimeout) {
   channel_.connection()->skip_frames_over(kLongestHello);
@@ -58,7 +47,7 @@ void Session::on_closed() {
   channel_.close();
   subscriptions_.clear();
   loan_.reset();
-  generator_.reset();
+  if (peer_) peer_->detach();
 }
 
 void Session::move_to(SocketThreads& threads) {
@@ -89,7 +78,7 @@ void Session::reject(const std::string& reason) {
   std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;
   caller_.reset();
-  generator_.reset();
+  if (peer_) peer_->detach();
   close_at_ = parts_.loop.now() + kRejectionLinger;
   subscriptions_.clear();
   parked_.clear();
@@ -119,7 +108,7 @@ void Session::receive(std::span<Arrival> arrivals) {
     parts_.streams.prefetch({streams.data(), count});
     parts_.log.prefetch({streams.data(), count});
     for (const StreamId stream : std::span(streams).first(count))
-      prefetch_object(pointer_in(subscriptions_, stream));
+      prefetch_object(subscriptions_.find(stream));
     for (Arrival& arrival : group) {
       if (!closed() && !rejected_) receive(arrival);
     }
@@ -138,8 +127,8 @@ void Session::receive(Arrival& arrival) {
   if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = parts_.loop.now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
-    if (parked_.contains(*stream) || !prepare(*stream))
-      return park(*stream, std::move(message), arrival.bytes);
+    if (parked_.has(*stream) || !prepare(*stream))
+      return parked_.add(*stream, std::move(message), arrival.bytes, parts_.loop.now());
   }
   dispatch(message);
 }
@@ -156,81 +145,23 @@ void Session::authorise(StreamId stream) const {
 bool Session::prepare(StreamId stream) {
   const Time now = parts_.loop.now();
   if (HeldStream* const held = parts_.streams.touch(stream, now)) {
-    note_mention(*held, now);
+    if (!peer_) mentions_.note(*held, now);
     return held->model != nullptr;
   }
   const Catalog& catalog = parts_.control.catalog();
   if (catalog.stream(stream) || catalog.deleted(stream)) return true;  // The log will say where it went.
-  if (!parked_.contains(stream)) parts_.refresh_catalog();
+  if (!parked_.has(stream)) parts_.refresh_catalog();
   return false;
-}
-
-void Session::park(StreamId stream, wire::ToNode message, size_t bytes) {
-  // Lost credit would stall a subscription. It comes only as corrections are read, so it can't pile up.
-  const size_t bound = std::holds_alternative<wire::Credit>(message) ? 2 * kMaxParkedBytes : kMaxParkedBytes;
-  if (parked_bytes_ > bound) {
-    decline(message);  // The log sends its own messages again.
-    return;
-  }
-  Parked& parked = parked_.try_emplace(stream, Parked{parts_.loop.now()}).first->second;
-  parked.messages.push_back(std::move(message));
-  parked.bytes += bytes + kParkedOverhead;
-  parked_bytes_ += bytes + kParkedOverhead;
-}
-
-bool Session::decline(const wire::ToNode& message) {
-  const auto* const subscribe = std::get_if<wire::Subscribe>(&message);
-  if (subscribe) {
-    channel_.send(wire::Declined{subscribe->stream, subscribe->subscription, "the node isn't ready for it"});
-  }
-  return subscribe != nullptr;
 }
 
 void Session::retry_parked() {
   guarded([&] {
-    for (auto at = parked_.begin(); at != parked_.end();) {
-      authorise(at->first);
-      if (!prepare(at->first)) {
-        ++at;
-        continue;
-      }
-      Parked parked = std::move(parked_.extract(at++).mapped());
-      parked_bytes_ -= parked.bytes;
-      for (wire::ToNode& message : parked.messages) dispatch(message);
-    }
+    const auto is_ready = [this](StreamId stream) {
+      authorise(stream);
+      return prepare(stream);
+    };
+    parked_.release(is_ready, std::bind_front(&Session::dispatch, this));
   });
-}
-
-void Session::note_mention(HeldStream& stream, Time now) {
-  if (peer_ || (stream.mention.first == id_ && now - stream.mention.second < 1s)) return;
-  stream.mention = {id_, now};
-  if (stream.record.job_run != 0) mentions_[stream.record.id] = now;
-}
-
-void Session::vouch_for_streams(Time now) {
-  const bool is_overdue = last_used_ >= last_report_ + kReportIsOverdueAfter;
-  if (!is_overdue && now < mentions_pruned_ + kLongestQueue) return;
-  mentions_pruned_ = now;
-  for (auto at = mentions_.begin(); at != mentions_.end();)
-    at = now - at->second > kLongestQueue ? mentions_.erase(at) : std::next(at);
-  if (!is_overdue) return;
-  for (const auto& [stream, time] : mentions_) {
-    const HeldStream* const held = parts_.streams.find(stream);
-    if (held && held->last_used < last_used_) parts_.streams.touch(stream, last_used_);
-  }
-}
-
-void Session::review_subscriptions(Time now) {
-  std::vector<StreamId> streams = std::exchange(watched_, {});
-  std::ranges::sort(streams);
-  streams.erase(std::unique(streams.begin(), streams.end()), streams.end());
-  std::map<NodeId, wire::Reading> backlogs;
-  for (const StreamId stream : streams) {
-    Subscription* const subscription = pointer_in(subscriptions_, stream);
-    if (subscription == nullptr) continue;
-    subscription->ended() ? void(subscriptions_.erase(stream)) : subscription->report_backlog(backlogs, now);
-  }
-  for (const auto& [node, backlog] : backlogs) parts_.peers.send_backlog(node, backlog);
 }
 
 void Session::tick(Time now, SocketThreads* threads) {
@@ -246,9 +177,9 @@ void Session::tick(Time now, SocketThreads* threads) {
   if (std::exchange(received_bytes_, received) != received && !had_frame && caller_) {
     heard_ = true;  // A long frame is arriving.
     last_used_ = now;
-    if (peer_ && !generator_ && is_member()) parts_.log.on_peer_sending(*peer_);
+    if (peer_) peer_->on_sending();
   }
-  vouch_for_streams(now);
+  mentions_.vouch(last_used_, now);
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
   if (!peer_ || now >= next_sign_of_life_) {
     next_sign_of_life_ = now + Peers::kSignOfLifeEvery;
@@ -256,18 +187,10 @@ void Session::tick(Time now, SocketThreads* threads) {
     if (std::exchange(heard_, false) && !spoke && caller_ && !loan_)
       channel_.send(wire::Ping{true, parts_.gauge.load()});
   }
-  review_subscriptions(now);
-  std::erase_if(parked_, [&](const auto& entry) {
-    if (now - entry.second.since < kParkTimeout) return false;
-    parked_bytes_ -= entry.second.bytes;
-    for (const wire::ToNode& message : entry.second.messages) decline(message);
-    return true;
-  });
+  subscriptions_.review(now);
+  parked_.drop_old(now);
   if (!parked_.empty()) retry_parked();
-  for (auto& [stream, parked] : parked_) {
-    if (now - parked.since < kDeclineUnknownAfter || parts_.control.catalog().stream(stream)) continue;
-    std::erase_if(parked.messages, std::bind_front(&Session::decline, this));
-  }
+  parked_.decline_unknown(parts_.control.catalog(), now);
 }
 
 std::optional<std::string> Session::user() const {
@@ -282,21 +205,25 @@ void Session::on_users_changed() {
 
 void Session::on_members_changed() {
   if (!caller_ || loan_) return;
-  if (is_stranger_ && peer_ && parts_.control.catalog().members.contains(*peer_)) is_stranger_ = false;
+  if (is_stranger_ && peer_ && parts_.control.catalog().members.contains(peer_->id())) is_stranger_ = false;
   wire::Welcome welcome{.program = kProgramVersion, .version = parts_.control.catalog().version};
   for (const auto& [id, member] : parts_.control.catalog().members) welcome.members.push_back(member);
   channel_.send(welcome);
 }
 
-bool Session::is_member() const {
-  const std::map<NodeId, Member>& later = parts_.control.later_members();
-  const std::map<NodeId, Member>& members = later.contains(*peer_) ? later : parts_.control.catalog().members;
-  const auto member = members.find(*peer_);
-  return member != members.end() && (!peer_address_ || peer_address_ == member->second.address());
+void Session::dispatch(wire::ToNode& message) {
+  std::visit(Overloaded{[this](wire::Subscribe& subscribe) { subscriptions_.handle(subscribe); },
+                        [this](wire::Credit& credit) { subscriptions_.handle(credit); },
+                        [this](wire::Cancel& cancel) { subscriptions_.handle(cancel); },
+                        [this](roundlog::PeerMessage& from_node) { calling_node().handle(from_node); },
+                        [this](wire::JobMail& mail) { calling_node().handle(mail); },
+                        [this](auto& other) { handle(other); }},
+             message);
 }
 
-void Session::dispatch(wire::ToNode& message) {
-  std::visit([this](auto& held) { handle(held); }, message);
+const CallingNode& Session::calling_node() const {
+  if (!peer_) throw Error("only a node may send a node's messages, and only a generator its mail");
+  return *peer_;
 }
 
 void Session::handle(const wire::Hello& hello) {
@@ -324,19 +251,12 @@ void Session::handle(const wire::Hello& hello) {
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
   channel_.connection()->skip_frames_over(kMaxFrameBytes);
-  peer_ = hello.from;
-  if (!hello.address.empty()) peer_address_ = parse_address(hello.address);
+  if (hello.from) peer_.emplace(parts_, hello, channel_);
   if (!hello.client.empty()) check_name("client name", hello.client);
   client_name_ = hello.client;
   if (hello.borrows_units)
     loan_ = parts_.pool.lend_to([to = channel_.connection()](ByteView frame) { to->send(frame); });
-  if (hello.is_generator) {
-    if (!is_member()) throw Error("node {} is no member, or has another address", *peer_);
-    generator_ = parts_.generators.attach(*peer_, channel_);
-  }
-  const bool has_returned =
-      peer_address_ && peer_ && !generator_ && is_member() && parts_.peers.on_call_from(*peer_);
-  has_returned ? parts_.announce_return() : on_members_changed();
+  peer_ && peer_->has_returned() ? parts_.announce_return() : on_members_changed();
 }
 
 void Session::handle(const wire::Ping& ping) { channel_.send(wire::Ping{ping.unasked, parts_.gauge.load()}); }
@@ -396,42 +316,16 @@ void Session::handle(const roundlog::Request& request) {
   parts_.moves.on_request(request);
   if (const auto* const append = std::get_if<roundlog::Append>(&request.body);
       append && held && !held->watchers.empty()) {
-    if (auto* const subscription = pointer_in(subscriptions_, request.stream))
+    if (Subscription* const subscription = subscriptions_.find(request.stream))
       subscription->on_own_append(*append);
   }
   parts_.log.receive_from_client(id_, request);
 }
 
-void Session::handle(const wire::Subscribe& subscribe) {
-  subscriptions_.erase(subscribe.stream);
-  auto stream = parts_.streams.use(subscribe.stream, parts_.loop.now());
-  if (stream && stream->record.token == subscribe.token) {
-    subscriptions_.emplace(subscribe.stream, std::make_unique<Subscription>(parts_, channel_, watched_,
-                                                                            std::move(stream), subscribe));
-    return;
-  }
-  const bool deleted = parts_.is_deleted(subscribe.stream);
-  channel_.send(wire::Declined{.stream = subscribe.stream,
-                               .subscription = subscribe.subscription,
-                               .reason = deleted ? "it was deleted" : "it isn't on this node",
-                               .everywhere = deleted});
-}
-
-void Session::handle(const wire::Credit& credit) {
-  if (auto* const subscription = pointer_in(subscriptions_, credit.stream))
-    subscription->add_credit(credit.more);
-}
-
-void Session::handle(const wire::Cancel& cancel) {
-  const auto found = subscriptions_.find(cancel.stream);
-  if (found != subscriptions_.end() && found->second->number() == cancel.subscription)
-    subscriptions_.erase(cancel.stream);
-}
-
 void Session::handle(const wire::Reading& reading) {
   const Time now = parts_.loop.now();
   const std::string trouble = subscriptions_.empty() ? "" : parts_.pool.stats().trouble;
-  last_report_ = now;
+  mentions_.note_report(now);
   wire::Saved saved;
   for (size_t at = 0; at < reading.streams.size(); at++) {
     constexpr size_t kAhead = 4;
@@ -444,12 +338,12 @@ void Session::handle(const wire::Reading& reading) {
       parts_.streams.on_decoding(*stream, progress.next, now);
       continue;
     }
-    note_mention(*stream, now);
+    mentions_.note(*stream, now);
     parts_.streams.on_reading(*stream, progress, now);
     // What the consumer has been given is committed, though the news may wait for the next append.
     const Position until = std::clamp(progress.next, stream->view.committed, stream->view.end);
     saved.streams.push_back(
-        {progress.id, until, stream->view.closed, subscriptions_.contains(progress.id) ? trouble : ""});
+        {progress.id, until, stream->view.closed, subscriptions_.find(progress.id) ? trouble : ""});
   }
   if (!peer_) channel_.send(saved);
 }
@@ -462,21 +356,6 @@ void Session::handle(const wire::Relay& relay) {
   parts_.peers.relay(relay, [weak = weak_from_this()](const wire::Relayed& relayed) {
     if (const auto self = weak.lock()) self->send_log_reply(relayed);
   });
-}
-
-void Session::handle(wire::JobMail& mail) {
-  if (!generator_) throw Error("only a generator may send a generator's mail");
-  if (is_member()) parts_.generators.receive(*peer_, mail);
-}
-
-void Session::handle(const roundlog::PeerMessage& message) {
-  if (!peer_) throw Error("only a node may send a node's messages");
-  // A node that has just joined may be unknown here for a moment, and one that was removed has no say.
-  if (is_member()) return parts_.log.receive_from_peer(*peer_, message);
-  if (const auto* hello = std::get_if<roundlog::Hello>(&message)) {
-    parts_.log.receive_from_stranger(*peer_, *hello);
-    if (peer_address_) parts_.control.note_caller(member_at(*peer_, *peer_address_));
-  }
 }
 
 }  // namespace seamgrid

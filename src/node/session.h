@@ -1,13 +1,16 @@
 #pragma once
 
 #include "net/frames_ahead.h"
+#include "node/calling_node.h"
+#include "node/job_mentions.h"
+#include "node/parked_messages.h"
 #include "node/socket_threads.h"
-#include "node/subscription.h"
+#include "node/subscriptions.h"
 
 namespace seamgrid {
 
 /// One connection that a node has accepted, from a client or from another node: who is calling, what they
-/// may do, and their subscriptions. A message that breaks the protocol ends it.
+/// may do, and which part of the node each message is for. A message that breaks the protocol ends it.
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection);
@@ -34,13 +37,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void tick(Time now, SocketThreads* threads);
 
  private:
-  /// Messages for a stream that the node doesn't know yet, or whose model it is loading.
-  struct Parked {
-    Time since;
-    size_t bytes = 0;
-    std::vector<wire::ToNode> messages;
-  };
-
   void on_frame(ByteView frame);
   void on_closed();
   void move_to(SocketThreads& threads);
@@ -55,19 +51,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void authorise(StreamId stream) const;
   /// Whether messages for the stream can be handled now. If not, it sets about making it so.
   bool prepare(StreamId stream);
-  void park(StreamId stream, wire::ToNode message, size_t bytes);
-  /// If it is a subscription, sends the consumer elsewhere and returns true.
-  bool decline(const wire::ToNode& message);
-
-  void review_subscriptions(Time now);
-  void note_mention(HeldStream& stream, Time now);
-  /// A job's stream that nobody speaks of is taken from its generator. But on a full link the generator's
-  /// word waits behind its rounds, and a takeover would send those again. So while its next report is
-  /// overdue, whatever the connection delivers counts as use of its streams.
-  void vouch_for_streams(Time now);
-
-  /// Whether the calling node is the machine that the catalog knows by its id.
-  bool is_member() const;
+  /// Throws `Error` if the caller is none.
+  const CallingNode& calling_node() const;
 
   void dispatch(wire::ToNode& message);
   void handle(const wire::Hello& hello);
@@ -75,28 +60,20 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle(wire::Request& request);
   void handle(const wire::Locate& locate);
   void handle(const roundlog::Request& request);
-  void handle(const wire::Subscribe& subscribe);
-  void handle(const wire::Credit& credit);
-  void handle(const wire::Cancel& cancel);
   void handle(const wire::Reading& reading);
-  void handle(const roundlog::PeerMessage& message);
   void handle(const wire::Relay& relay);
-  void handle(wire::JobMail& mail);
 
   const Parts& parts_;
   const roundlog::ClientId id_;
   Channel channel_;
   const FramesAhead* ahead_;      ///< The connection, if it is one. Only until it is closed.
   std::optional<Caller> caller_;  ///< From Hello until a rejection.
-  std::optional<NodeId> peer_;    ///< If the caller is a node.
-  std::optional<Address> peer_address_;
+  std::optional<CallingNode> peer_;
   std::string client_name_;
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
   Time last_used_;
-  Time last_report_;
-  IdMap<Time> mentions_;  ///< When a client last spoke of each stream of a job, to within a second.
-  Time mentions_pruned_;
+  JobMentions mentions_{parts_.streams, id_};
   Time next_sign_of_life_;    ///< To a node.
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
@@ -107,12 +84,9 @@ class Session : public std::enable_shared_from_this<Session> {
   size_t open_requests_ = 0;
   std::vector<Arrival> arrivals_;  ///< Empty between reads, until it is closed or rejected.
   wire::ModelPieces upload_;
-  std::map<StreamId, Parked> parked_;
-  size_t parked_bytes_ = 0;
-  std::vector<StreamId> watched_;  ///< The subscriptions that the next tick visits. Some may have gone.
-  IdMap<std::unique_ptr<Subscription>> subscriptions_;
-  std::unique_ptr<Loan> loan_;       ///< If it is set, the connection is the pool's.
-  std::shared_ptr<void> generator_;  ///< Its place at the `GeneratorPort`, if the caller is a generator.
+  ParkedMessages parked_{channel_};
+  Subscriptions subscriptions_{parts_, channel_};
+  std::unique_ptr<Loan> loan_;  ///< If it is set, the connection is the pool's.
 };
 
 }  // namespace seamgrid
