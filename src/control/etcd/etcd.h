@@ -97,12 +97,14 @@ class EtcdServer {
 
   virtual bool running() = 0;
   virtual bool has_data() const = 0;
+  /// By its data, whether or not it runs.
+  virtual RaftPosition log_end() = 0;
   /// It runs, and did before the last `refuse`. Any thread may call it.
   virtual bool may_have_refused_callers() const { return false; }
-  /// Durably notes beside the data, if there is any, that the catalog's copy is about to be saved at this
-  /// revision. Any thread may call it.
   /// From now on, neither it nor its node lets in the certificates with these serial numbers.
   virtual void refuse(const std::vector<std::string>& /*serials*/) {}
+  /// Durably notes beside the data, if there is any, that the catalog's copy is about to be saved at this
+  /// revision. Any thread may call it.
   virtual void mark_data(uint64_t /*revision*/) {}
   /// At the start. Data whose mark is behind the saved copy has gone back by itself, and is never marked
   /// again.

@@ -191,6 +191,38 @@ TEST(WriteRelay, GivesNoWritesOfAnotherMemberOrAcrossAGap) {
   EXPECT_EQ(relay.answer({7, 16, 17}).size(), 1);
 }
 
+TEST_F(RealEtcd, ItsFilesShowWhereItsLogEnds) {
+  const auto status = [&](const char* key) {
+    const HttpReply answer = HttpClient({node.host, node.etcd_port}, {})
+                                 .post("/v3/maintenance/status", "{}", "application/json", kPatience);
+    return std::stoull(nlohmann::json::parse(answer.body).at(key).get<std::string>());
+  };
+  // Past a snapshot, and into a second file.
+  for (int i = 0; i < 320; ++i) {
+    write({{.key = "key", .value = std::string(i < 250 ? i : 1 << 20, 'x'), .blind = true}});
+    EXPECT_GT(server.log_end().index, i);
+  }
+  write({{.key = "key", .value = "the last entry", .blind = true}});
+  const RaftPosition end{.term = status("raftTerm"), .index = status("raftIndex")};
+  EXPECT_GE(server.log_end(), end);  // A compaction may have followed.
+  server.stop();
+  const Path folder = directory.path() / "etcd/member/wal";
+  EXPECT_LE(server.log_end().index, end.index + 1);
+  EXPECT_EQ(RaftLogReader(folder).end(), server.log_end());
+
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    Bytes bytes = read_file(file.path());
+    const size_t found = text_of(bytes).find("the last entry");
+    if (found == std::string_view::npos) continue;
+    bytes[found] = 0;
+    replace_file(file.path(), bytes);
+  }
+  EXPECT_LT(RaftLogReader(folder).end(), end) << "a torn entry doesn't count";
+  EXPECT_GT(RaftLogReader(folder).end().index, 320);
+  server.wipe();
+  EXPECT_EQ(server.log_end(), RaftPosition());
+}
+
 TEST_F(RealEtcd, AFileShrinksToWhatIsInUse) {
   for (int i = 0; i < 8; ++i) write({{.key = "large", .value = std::string(1 << 20, 'x'), .blind = true}});
   write({{.key = "large", .value = "small", .blind = true}});

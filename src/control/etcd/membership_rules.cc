@@ -144,6 +144,51 @@ MembershipAction wait_for_confirmation(const Observation& seen, const std::vecto
                   : fmt::format("first start node {} if you can, or else", fmt::join(silent, " and ")))};
 }
 
+size_t usual_quorum(const Observation& seen) {
+  return majority_of(std::min(counted_nodes(seen), seen.most_voters));
+}
+
+/// Under `resume = "all"`, while some disk is in doubt.
+bool compares_logs(const Observation& seen) {
+  const auto is_in_doubt = [](const EtcdReport& node) { return node.resumes_with != ResumesWith::kMajority; };
+  const auto is_unknown = [](const EtcdReport& node) { return can_vote(node) && !node.log_end; };
+  return count_answers(seen, is_in_doubt) != 0 && count_answers(seen, is_unknown) == 0;
+}
+
+/// How many of the nodes that `count` run their etcd already, or are to start it before `self` does.
+template <class Predicate>
+size_t resuming_before(const Observation& seen, NodeId self, Predicate count) {
+  // Without the logs, a quorum of intact disks has every write, though their saved revisions may lag.
+  const auto freshness = [by_log = compares_logs(seen)](const EtcdReport& node) {
+    return std::tuple(by_log ? node.log_end : std::nullopt, node.resumes_with != ResumesWith::kAllIntact,
+                      node.revision);
+  };
+  const auto own = freshness(seen.answers.at(self));
+  return std::ranges::count_if(seen.answers, [&](const auto& answer) {
+    const auto& [id, other] = answer;
+    return count(other) &&
+           (other.running || freshness(other) > own || (freshness(other) == own && id < self));
+  });
+}
+
+/// The node whose log is furthest, if `self` could complete a quorum without it. While a minority of disks
+/// have gone back, some log has every committed entry, and so has the furthest. Invariant: fewer than a
+/// quorum of the shorter logs run. So the first leader needs the vote of one that is furthest, and lacks
+/// nothing.
+std::optional<NodeId> log_to_wait_for(const Observation& seen, NodeId self) {
+  if (!compares_logs(seen)) return std::nullopt;
+  NodeId furthest = self;
+  for (const auto& [id, node] : seen.answers) {
+    if (can_vote(node) && node.log_end > seen.answers.at(furthest).log_end) furthest = id;
+  }
+  const auto is_behind = [&](const EtcdReport& node) {
+    return can_vote(node) && node.log_end < seen.answers.at(furthest).log_end;
+  };
+  if (furthest == self || resuming_before(seen, self, is_behind) + 1 < usual_quorum(seen))
+    return std::nullopt;
+  return furthest;
+}
+
 /// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
 /// data. The oldest etcd founds, since it couldn't join a newer one. Only a node's own failures end its turn,
 /// so two never have one at once.
@@ -310,31 +355,26 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   }
   const bool gathered =
       compared == seen.answers.size() && (compared >= seen.nodes.size() || waited >= kArrivalGrace);
-  if ((gathered && among_freshest(seen)) || waited >= kResumeAllAfter) return {Kind::kResume};
-  return wait_for_quorum(seen);
+  if (!(gathered && among_freshest(seen)) && waited < kResumeAllAfter) return wait_for_quorum(seen);
+  if (const std::optional<NodeId> furthest = log_to_wait_for(seen, self_)) {
+    return {.kind = Kind::kWait,
+            .reason = fmt::format("waiting for a quorum with node {}, whose etcd has the latest changes; if "
+                                  "that lasts, run `seamgrid recover`",
+                                  *furthest)};
+  }
+  return {Kind::kResume};
 }
 
 // For an old disk that no peer knows of. When exactly a quorum resumes, its leader needs every vote, and so
 // has every write that any of them has. With more, that disk and a lagging one could outvote the only current
 // one.
 bool MembershipRules::among_freshest(const Observation& seen) const {
-  const size_t quorum = majority_of(std::min(counted_nodes(seen), seen.most_voters));
+  const size_t quorum = usual_quorum(seen);
   const bool all_answer = seen.answers.size() >= counted_nodes(seen);
   const auto may_resume = [&](const EtcdReport& node) {
     return can_vote(node) && (node.running || all_answer || node.resumes_with == ResumesWith::kMajority);
   };
-  if (count_answers(seen, may_resume) < quorum) return false;
-  // A quorum of intact disks has every write, though their saved revisions may lag.
-  const auto freshness = [](const EtcdReport& node) {
-    return std::pair(node.resumes_with != ResumesWith::kAllIntact, node.revision);
-  };
-  const auto own = freshness(seen.answers.at(self_));
-  const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
-    const auto& [id, other] = answer;
-    return may_resume(other) &&
-           (other.running || freshness(other) > own || (freshness(other) == own && id < self_));
-  });
-  return ahead < quorum;
+  return count_answers(seen, may_resume) >= quorum && resuming_before(seen, self_, may_resume) < quorum;
 }
 
 // The write before a restart puts every earlier entry on a majority of the others, so nothing is lost even if

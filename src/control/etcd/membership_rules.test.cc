@@ -136,6 +136,21 @@ TEST(MembershipRules, TheNodeThatComesLastHasItsTurnBeforeADiskInDoubt) {
   }
 }
 
+TEST(MembershipRules, ShorterLogsNeverMakeAQuorumIfAllMustResume) {
+  Observation seen = cluster_of(3, {{0, restarted(10)}, {1, restarted(10)}, {2, restarted(9)}});
+  for (auto& [id, node] : seen.answers) {
+    node.resumes_with = ResumesWith::kAll;
+    node.log_end = id == 2 ? RaftPosition{.term = 3, .index = 20} : RaftPosition{.term = 2, .index = 30};
+  }
+  EXPECT_EQ(after(0s, 0, seen).kind, Kind::kResume);
+  EXPECT_EQ(after(0s, 2, seen).kind, Kind::kResume);
+  EXPECT_THAT(after(1h, 1, seen).reason, HasSubstr("quorum with node 2"));
+  seen.answers[1].running = true;
+  EXPECT_THAT(after(1h, 0, seen).reason, HasSubstr("quorum with node 2"));
+  for (auto& [id, node] : seen.answers) node.resumes_with = ResumesWith::kMajority;
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kResume) << "`recover` ends the wait";
+}
+
 TEST(MembershipRules, ASuspectDiskHoldsUpNoIntactMajority) {
   Observation seen = cluster_of(5, {{0, restarted()}, {1, restarted()}, {2, restarted()}, {3, restarted()}});
   seen.answers[0].resumes_with = ResumesWith::kAllIntact;

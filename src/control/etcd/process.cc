@@ -202,6 +202,7 @@ void EtcdProcess::stop() {
 void EtcdProcess::rename_data(const Path& to) {
   const std::lock_guard lock(data_mutex_);
   data_is_behind_ = false;
+  raft_log_ = RaftLogReader(wal_);
   stop();
   if (!std::filesystem::exists(data_)) return;
   std::filesystem::rename(data_, to);
@@ -227,7 +228,7 @@ bool EtcdProcess::running() {
 
 bool EtcdProcess::has_data() const {
   std::error_code unreadable;
-  return std::filesystem::exists(data_ / "member" / "wal", unreadable);
+  return std::filesystem::exists(wal_, unreadable);
 }
 
 void EtcdProcess::mark_data(uint64_t revision) {

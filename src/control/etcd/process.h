@@ -9,6 +9,7 @@
 #include "control/credentials.h"
 #include "control/etcd/etcd.h"
 #include "control/etcd/port_guard.h"
+#include "control/etcd/raft_log_reader.h"
 
 namespace seamgrid {
 
@@ -34,6 +35,7 @@ class EtcdProcess final : public EtcdServer {
   void wipe() override;
   void set_aside() override;
   bool running() override;
+  RaftPosition log_end() override { return raft_log_.end(); }
   std::string failure() const override { return failure_; }
   EtcdVersion version() const override { return program_.version; }
 
@@ -57,6 +59,8 @@ class EtcdProcess final : public EtcdServer {
   const TlsIdentity tls_;
   const Path data_;
   const Path log_;
+  const Path wal_ = data_ / "member" / "wal";
+  RaftLogReader raft_log_{wal_};
   std::optional<EtcdPortGuard> guard_;
   MemoryFile revoked_{"revoked", {}};  ///< etcd reads it at each new connection.
   std::string failure_;

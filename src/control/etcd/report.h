@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,14 @@ enum class ResumesWith : uint8_t {
   kMajority,
   kAll,        ///< The cluster file says so, and the node has yet to rejoin since it started.
   kAllIntact,  ///< Its disk is suspect. A peer that has lost its own data can't confirm it.
+};
+
+/// A place in etcd's log. Raft elects no member whose log ends before that of one who votes for it.
+struct RaftPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+  SG_FIELDS(term, index)
+  auto operator<=>(const RaftPosition&) const = default;
 };
 
 /// What a node says of its own etcd when it is asked. Version 1 of the program ends at `revision`.
@@ -86,10 +95,12 @@ struct EtcdReport {
   /// No cluster may be founded with it, until it gets a `FoundCluster`.
   bool awaits_order = false;
   ResumesWith resumes_with = ResumesWith::kMajority;
+  /// Only under `resume = "all"`. While the node has a quorum, this is past any other.
+  std::optional<RaftPosition> log_end;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
             is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart,
-            most_voters, copies_to_all, awaits_order, resumes_with)
+            most_voters, copies_to_all, awaits_order, resumes_with, log_end)
 
   bool is_blank() const { return !running && !has_data && revision == 0; }
 };

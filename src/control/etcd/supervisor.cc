@@ -209,6 +209,8 @@ EtcdReport EtcdSupervisor::own_report() {
   }
   Catalog own = copy_.head();
   std::vector<NodeId> compared_with = nodes_compared_with(own);
+  std::optional<RaftPosition> log_end;
+  if (cluster_.resumes_with_all) log_end = quorum_ ? RaftPosition{.term = UINT64_MAX} : server_.log_end();
   return {.running = running,
           .serving = serving,
           .lost_quorum = !quorum_ && (!last_quorum_ || now - *last_quorum_ >= Policy::kQuorumLostAfter),
@@ -228,7 +230,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .most_voters = own.most_voters,
           .copies_to_all = cluster_.replicas == 0,
           .awaits_order = awaits_order_,
-          .resumes_with = resumes_with()};
+          .resumes_with = resumes_with(),
+          .log_end = log_end};
 }
 
 MembershipAction EtcdSupervisor::decide() {

@@ -21,7 +21,7 @@ size_t quorum_of(const EtcdHost& host) {
       std::ranges::count(host.data->store.members | std::views::values, false, &EtcdMember::learner));
 }
 
-std::pair<uint64_t, size_t> log_end(const EtcdHost& host) {
+RaftPosition end_of_log(const EtcdHost& host) {
   const auto& log = host.data->log;
   return {log.empty() ? 0 : log.back()->term, log.size()};
 }
@@ -113,8 +113,9 @@ EtcdHost* EtcdNetwork::leader_of(EtcdHost& follower) {
 
 void EtcdNetwork::campaign(EtcdHost& candidate) {
   std::vector<EtcdHost*> votes = reachable_voters(candidate);
-  std::erase_if(votes,
-                [&](EtcdHost* voter) { return log_end(*voter) > log_end(candidate) || leader_of(*voter); });
+  std::erase_if(votes, [&](EtcdHost* voter) {
+    return end_of_log(*voter) > end_of_log(candidate) || leader_of(*voter);
+  });
   if (!candidate.running || votes.size() < quorum_of(candidate)) return;
   uint64_t term = 0;
   for (const EtcdHost* voter : votes) term = std::max(term, voter->data->term + 1);
@@ -341,6 +342,8 @@ void SimulatedEtcd::restart() {
   self_.running = true;
   apply_up_to(self_, 0);
 }
+
+RaftPosition SimulatedEtcd::log_end() { return self_.data ? end_of_log(self_) : RaftPosition(); }
 
 void SimulatedEtcd::wipe() {
   self_.stop();

@@ -137,6 +137,7 @@ class SimulatedEtcd : public Etcd, public EtcdServer {
   void set_aside() override { wipe(); }
   bool running() override { return self_.running; }
   bool has_data() const override { return self_.data.has_value(); }
+  RaftPosition log_end() override;
   std::string failure() const override { return self_.failure; }
   EtcdVersion version() const override { return blind_.versions ? 0 : self_.version; }
   double cpu_seconds() const override { return 0; }

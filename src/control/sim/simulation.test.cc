@@ -76,6 +76,16 @@ TEST_F(CatalogSimulation, ASuspectDiskFromTheLastSecondLosesNoChange) {
         << "seed " << seed;
 }
 
+TEST_F(CatalogSimulation, AnUnmarkedDiskFromTheLastSecondLosesNoChangeIfAllMustResume) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", 24);
+  if (seeds == 1) spdlog::set_level(spdlog::level::info);
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    EXPECT_EQ(simulate_rollbacks(seed, Guard::kResumingWithAll, SnapshotAge::kLastSecond).violation, "")
+        << "seed " << seed;
+  }
+}
+
 class PlantedBug : public CatalogSimulation, public testing::WithParamInterface<Bug> {};
 
 TEST_P(PlantedBug, IsFound) {
