@@ -80,7 +80,7 @@ void note_counts(JobRecords& jobs, const CountsByRun& counted) {
       if (run.has_ended() && counted.contains(key_of_result(run))) run.shots = counted.at(key_of_result(run));
       if (run.state != RunState::kRunning || !counted.contains(run.tag)) continue;
       const JobRun* const earlier = job.last_result_before(run);
-      run.shots = counted.at(run.tag) + (earlier != nullptr ? earlier->shots.value_or(0) : 0);
+      run.shots = counted.at(run.tag) + (earlier != nullptr ? earlier->shots.value_or(0) : run.prior_shots);
     }
   }
 }

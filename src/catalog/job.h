@@ -74,8 +74,9 @@ struct JobRun {
   std::optional<uint64_t> shots;
   bool keeps_devices = false;     ///< So that its failed shots can be drawn again.
   bool counts_splitting = false;  ///< `shots` surely includes the runs of splitting, which 0.3.0 left out.
+  uint64_t prior_shots = 0;       ///< Those of the results that the job went on from, which `shots` includes.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure, room, shots, keeps_devices, counts_splitting)
+            ended_ms, failure, room, shots, keeps_devices, counts_splitting, prior_shots)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }

@@ -135,7 +135,8 @@ struct JobPlanner {
                         .curves = run.curves,
                         .submitted_ms = place_in_queue(),
                         .room = run.room,
-                        .keeps_devices = run.keeps_devices});
+                        .keeps_devices = run.keeps_devices,
+                        .prior_shots = run.prior_shots});
     if (!check_limits(job, !add.extends)) return edit.defer();
     if (pack(job).size() > kMostRecordBytes)
       throw Error(

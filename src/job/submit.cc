@@ -129,7 +129,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   std::vector<PreparedEntry> entries = build_models(workload, cache, status);
   continue_known_points(known_points, entries);
   const EntriesByPath paths = choose_paths(entries, /*has_cluster=*/false);
-  JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
+  JobRun run{.tag = random_id(),
+             .cores = cores_for(paths.logged),
+             .prior_shots = shots_and_split_runs(prior.counted())};
   JobPlan plan{.seed = workload.seed.value_or(fresh_seed()),
                .seconds = workload.seconds,
                .workload = workload.text,

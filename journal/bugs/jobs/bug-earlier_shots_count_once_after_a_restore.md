@@ -18,3 +18,9 @@
 | `explain` wanted the report of each job's run but the last. A new directory lacks the prior runs' reports, so it refused every failure, and advised a new directory. | It needs none where one job's runs end and another's begin. It still refuses in a new directory if an earlier job had several runs. |
 
 Both have tests in `tests/job/test_job_after_results.py`.
+
+## `recover` compared unlike counts
+
+A result includes the prior shots, and a running first run's progress doesn't. So a history that had ended the run beat one that was still counting and had more.
+The run's record now has `prior_shots`, which `note_counts` adds. Reading them from the plan would have failed on a node that lacks it.
+`recover_keeps_the_count_of_a_job_that_went_on_from_results` is the test.

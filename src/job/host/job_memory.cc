@@ -64,7 +64,7 @@ CountsByRun JobMemory::counted(const JobsProgress& progress, const CountsByRun& 
     const JobRun* const earlier = job != nullptr ? job->last_result_before(*job->run(run)) : nullptr;
     uint64_t split_runs = 0;  // Unlike shots, they include the earlier runs'.
     for (const PointProgress& point : saved.points) split_runs += point.split_runs;
-    uint64_t before = 0;
+    uint64_t before = job != nullptr ? job->run(run)->prior_shots : 0;
     if (earlier != nullptr)
       before = totals.contains(key_of_result(*earlier)) ? totals.at(key_of_result(*earlier))
                                                         : earlier->shots.value_or(0);

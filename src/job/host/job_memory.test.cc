@@ -159,6 +159,24 @@ TEST(JobMemory, CountsAnEarlierRunsSplittingOnce) {
   EXPECT_EQ(catalog.jobs.at("job").runs[1].shots, 7520);
 }
 
+TEST(JobMemory, ARunThatWentOnFromResultsBeatsAnEndWithFewerShots) {
+  Catalog running = with_run(at(2000, true), RunState::kRunning, 0);
+  running.jobs.at("job").runs[0].prior_shots = 1000;
+  JobRecord cancelled = running.jobs.at("job");
+  cancelled.runs[0].state = RunState::kCancelled;
+  cancelled.runs[0].result = {.bytes = 1, .pieces = {"result"}};
+  cancelled.runs[0].shots = 1000 + 10;
+  JobMemory memory;
+  memory.follow(running);
+  const RunTag tag = cancelled.runs[0].tag;
+  note_counts(running.jobs, memory.counted({{tag, JobProgress{.points = {{.shots = 20}}}}}));
+  EXPECT_EQ(merged(cancelled, running.jobs.at("job")).value().runs[0].shots, 1020);
+
+  // The counts of splitting include the earlier runs'.
+  note_counts(running.jobs, memory.counted({{tag, JobProgress{.points = {{.split_runs = 1030}}}}}));
+  EXPECT_EQ(running.jobs.at("job").runs[0].shots, 1030);
+}
+
 TEST(JobMemory, GoesByAResultThatHasMoreThanItsRecordSays) {
   Catalog catalog = with_run(at(2000, true), RunState::kDone, 0);
   catalog.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kRunning});
