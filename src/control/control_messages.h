@@ -27,12 +27,13 @@ struct AskStatus {
 /// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that
 /// is given the catalog founds it.
 struct RebuildCatalog {
-  uint64_t base = 0;  ///< 0 comes first, and stops nothing: see `EtcdSupervisor::resume_with_majority`.
+  uint64_t base = 0;
   std::optional<Catalog> catalog;
   /// The sender's. It rebuilds the catalog, and would drop the fields that it lacks. Releases before 0.4.0
   /// don't say.
   ClusterVersion program = ClusterVersion::k1;
-  SG_FIELDS(base, catalog, program)
+  std::vector<Member> read_from;  ///< See `LastReading::order`, which gives the reply.
+  SG_FIELDS(base, catalog, program, read_from)
 };
 /// Lets the node's streams that wait for copies that are lost go on from the best that remain.
 struct AcceptLosses {

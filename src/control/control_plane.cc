@@ -8,6 +8,7 @@
 #include "control/catalog_follower.h"
 #include "control/catalog_log.h"
 #include "control/credentials.h"
+#include "control/etcd/last_reading.h"
 #include "control/etcd/supervisor.h"
 #include "control/member_health.h"
 #include "control/paced_tasks.h"
@@ -50,7 +51,7 @@ class ControlPlane::State {
                     supervisors_host(self)),
         follower_(cluster_, self, *followers_gateway_, copy_, followers_host()),
         saver_(machine.threads().repeat([this] { return save(); })),
-        supervisor_loop_(machine.threads().repeat([this] { return supervisor_.step(); })),
+        supervisor_loop_(machine.threads().repeat([this] { return supervise(); })),
         health_loop_(machine.threads().repeat([this] { return health_.step(); })),
         follower_loop_(machine.threads().repeat([this] { return follower_.step(); })),
         servers_(machine.serve(backend())) {}
@@ -264,6 +265,15 @@ class ControlPlane::State {
                 }};
   }
 
+  Duration supervise() { return last_reading_.step(loop_.now()) ? 100ms : supervisor_.step(); }
+
+  bool rebuild(const RebuildCatalog& order) {
+    order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
+    const bool has_read = last_reading_.order(order.base, order.read_from, loop_.now());
+    supervisor_loop_->wake();
+    return has_read;
+  }
+
   ControlBackend backend() {
     return {.identify =
                 [this](const std::string& name) {
@@ -278,15 +288,7 @@ class ControlPlane::State {
             .etcd_report = std::bind_front(&State::etcd_report, this),
             .status = std::bind_front(&State::status, this),
             .change = std::bind_front(&State::change, this),
-            .rebuild =
-                [this](const RebuildCatalog& order) {
-                  if (order.catalog) {
-                    supervisor_.restore(*order.catalog);
-                  } else {
-                    order.base != 0 ? supervisor_.stand_down(order.base) : supervisor_.resume_with_majority();
-                  }
-                  supervisor_loop_->wake();
-                },
+            .rebuild = std::bind_front(&State::rebuild, this),
             .accept_losses =
                 [this](const AcceptLosses& order) {
                   if (handlers_.on_losses_accepted)
@@ -398,6 +400,8 @@ class ControlPlane::State {
   void status(std::function<void(NodeStatus)> done) {
     const auto status = std::make_shared<NodeStatus>();
     status->catalog = copy_.read([](const IndexedCatalog& catalog) { return *catalog; });
+    // What an old disk lacks is evidence, for the recovery.
+    if (const auto read = last_reading_.catalog(); read && !disk_.get().known_old) status->catalog = *read;
     on_loop([this, status, done = std::move(done)] {
       if (retired_) status->catalog = *catalog_;
       const EtcdSupervisor::View view = supervisor_.view();
@@ -465,6 +469,7 @@ class ControlPlane::State {
   const std::unique_ptr<Etcd> supervisors_gateway_;
   const std::unique_ptr<Etcd> followers_gateway_;
   EtcdSupervisor supervisor_;
+  LastReading last_reading_{cluster_, self_, *supervisors_gateway_, *etcd_, copy_};
   CatalogFollower follower_;
   MemberHealth health_{
       {.now = [this] { return loop_.now(); }, .survey = std::bind_front(&ControlMachine::survey, &machine_)}};

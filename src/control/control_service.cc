@@ -118,8 +118,8 @@ Bytes ControlService::answer(const HttpRequest& http) const {
       log_refusal("seamgrid recover", kReason);  // Earlier releases don't print it.
       throw Error("{}", kReason);
     }
-    order != nullptr ? backend_.rebuild(*order)
-                     : backend_.accept_losses(std::get<AcceptLosses>(request.body));
+    if (order != nullptr) return pack(backend_.rebuild(*order));
+    backend_.accept_losses(std::get<AcceptLosses>(request.body));
     return pack(true);
   }
   NodeStatus status = backend_.status();

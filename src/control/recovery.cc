@@ -21,6 +21,8 @@ constexpr Duration kRequestTimeout = 15s;
 constexpr Duration kStatusTimeout = 5s;
 /// Some streams go on without an absent replica once they are told to.
 constexpr Duration kTimeToObey = 15s;
+/// For etcd to start and elect a leader.
+constexpr Duration kTimeToRead = 15s;
 constexpr Duration kPollPeriod = 250ms;
 /// Nodes that are cut off from each other never compare their disks.
 constexpr int kMostLooksForComparison = 12;
@@ -65,20 +67,32 @@ bool catalog_is_sound(const ClusterStatus& status) {
          !has_forked(status);
 }
 
+size_t etcds_quorum(const ClusterStatus& status) {
+  return majority_of(status.catalog.voters_among(status.nodes.size()));
+}
+
 bool may_resume_by_itself(const ClusterStatus& status) {
   const bool has_lost_a_disk = count_nodes(status, std::not_fn(has_intact_disk)) != 0;
   const auto can_vote = [&](const NodeStatus& node) {
     return node.etcd.has_data && !node.etcd.data_unusable && !node.etcd.failing &&
            (node.etcd.running || node.etcd.resumes_with != ResumesWith::kAllIntact || !has_lost_a_disk);
   };
-  return count_nodes(status, can_vote) >= majority_of(status.catalog.voters_among(status.nodes.size()));
+  return count_nodes(status, can_vote) >= etcds_quorum(status);
 }
 
-/// Whether `resume = "all"` may be all that keeps etcd from resuming.
-bool awaits_all(const ClusterStatus& status) {
-  const auto waits = [](const NodeStatus& node) { return node.etcd.resumes_with == ResumesWith::kAll; };
-  return count_nodes(status, waits) != 0 && !catalog_is_sound(status) && !has_forked(status) &&
-         may_resume_by_itself(status);
+/// The nodes whose etcd may have changes that no copy has, the likeliest first. None if they are no quorum.
+std::vector<NodeId> voters_to_read(const ClusterStatus& status) {
+  std::vector<NodeId> voters;
+  if (catalog_is_sound(status) || has_forked(status)) return voters;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply && node.reply->etcd.has_data) voters.push_back(id);
+  }
+  std::ranges::stable_sort(voters, std::greater(), [&](NodeId id) {
+    const EtcdReport& etcd = status.nodes.at(id).reply->etcd;
+    return std::tuple(!etcd.data_unusable, etcd.resumes_with != ResumesWith::kAllIntact, etcd.revision);
+  });
+  if (voters.size() < etcds_quorum(status)) voters.clear();
+  return voters;
 }
 
 /// An earlier recovery left it waiting for that machine.
@@ -596,6 +610,8 @@ RecoveryReport Recovery::examine() {
   report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
   if (!report.rebuilt) return report;
+  report.may_lose_changes = !catalog_is_sound(now);
+  report.reads_etcd = !voters_to_read(now).empty();
   report.missing.clear();  // They count as `absent`.
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
@@ -632,23 +648,46 @@ void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
   }
 }
 
+bool Recovery::read_last_changes(const RecoveryReport& report, std::span<const NodeId> voters) const {
+  std::map<NodeId, Member> present = report.rebuilt->catalog.members;
+  std::erase_if(present,
+                [&](const auto& node) { return std::ranges::count(report.absent, node.first) != 0; });
+  RebuildCatalog order{.base = report.rebuilt->catalog.lineage.base, .program = kProgramVersion};
+  for (const NodeId id : voters) {
+    if (present.contains(id)) order.read_from.push_back(present.at(id));
+  }
+  const auto has_read = [](const auto& node) { return node.second.reply.value_or(false); };
+  for (const Time deadline = Clock::now() + kTimeToRead; Clock::now() < deadline;) {
+    if (std::ranges::all_of(cluster_.client().ask_all<bool>(present, order, kStatusTimeout), has_read))
+      return true;
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+  return false;
+}
+
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
   const uint64_t base = report.rebuilt->catalog.lineage.base;
   check_swaps(*report.rebuilt, gone_);
   ClusterStatus now = status();
-  if (awaits_all(now)) {  // After a power loss, only etcd has the last changes.
-    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
-                                    RebuildCatalog{.program = kProgramVersion}, kRequestTimeout);
-    status_to_judge([this] { return status(); });
+  const std::vector<NodeId> voters = voters_to_read(now);
+  const size_t quorum = etcds_quorum(now);
+  const auto stop_etcd = [&] {
+    wait_for("the nodes to stop their etcd", now, [&] {
+      cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
+                                      RebuildCatalog{.base = base, .program = kProgramVersion},
+                                      kRequestTimeout);
+      now = status();
+      return has_stopped_for(now, report.present, base);
+    });
+  };
+  stop_etcd();  // So that no change is made after the copies are read.
+  if (!voters.empty()) {
+    // The leader of exactly a quorum needs every vote, and so has all that any of them has. More are needed
+    // only if one of those is no voter, or can't start.
+    if (!read_last_changes(report, std::span(voters).first(quorum)) && !read_last_changes(report, voters))
+      log_warning("not every node could read etcd, so the catalog may lack the changes of its last 2 s");
+    stop_etcd();
   }
-  // The old etcd stops first, so that no change is made after the copies are read.
-  wait_for("the nodes to stop their etcd", now, [&] {
-    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
-                                    RebuildCatalog{.base = base, .program = kProgramVersion},
-                                    kRequestTimeout);
-    now = status();
-    return has_stopped_for(now, report.present, base);
-  });
   const RebuiltCatalog& rebuilt =
       report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base, gone_));
   check_swaps(rebuilt, gone_);  // Other nodes may answer by now.

@@ -73,8 +73,6 @@ class EtcdSupervisor {
   std::optional<Member> endpoint() const { return endpoint_.get(); }
   /// That node's etcd gave a catalog that can't be right.
   void suspect(NodeId node) { suspect_.set(node); }
-  /// A recovery goes on without the absent nodes, so `resume = "all"` no longer holds etcd back.
-  void resume_with_majority() { awaits_all_ = false; }
   /// A recovery to that `Lineage::base` has begun, so the present etcd must stop for good.
   void stand_down(uint64_t base) { ordered_base_ = base; }
   /// See `FoundCluster`. Throws `Error` if the node's file is that of a cluster which has been founded.
@@ -156,7 +154,6 @@ class EtcdSupervisor {
   Guarded<std::optional<NodeId>> suspect_;
   std::atomic<uint64_t> ordered_base_ = 0;
   std::atomic<bool> awaits_order_;
-  std::atomic<bool> awaits_all_ = cluster_.resumes_with_all;  ///< Until the node has first settled.
   Guarded<std::shared_ptr<const Catalog>> to_restore_;
 
   // Only `step` uses the rest. First, what the latest look found.
@@ -189,6 +186,7 @@ class EtcdSupervisor {
   bool starting_ = false;     ///< It was started, and hasn't served since.
   bool learning_ = false;     ///< It was started as a learner, and hasn't been seen as a voter.
   bool founding_ = false;     ///< It was started as a new cluster's first member, and hasn't served.
+  bool awaits_all_ = cluster_.resumes_with_all;  ///< Until the node has first settled.
   uint32_t failed_starts_ = 0;
   Time next_start_;
   Time next_founding_;
