@@ -2,8 +2,8 @@
 
 `Decoder` decodes in this process, with PyMatching's methods, and `Matching` is another name for it. `Cluster`
 streams rounds through a running cluster. `seamgrid.sinter` has decoders for sinter, and `seamgrid.circuits`
-builds modular circuits. `collect`, `estimate` and `Cluster.submit` run sweeps. `Device` takes raw
-measurements as they come.
+builds modular circuits. `collect`, `estimate` and `Cluster.submit` run sweeps, and `analyze` fits
+them. `Device` takes raw measurements as they come.
 """
 
 from importlib import import_module
@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 _NAMES_BY_MODULE = {
     "_core": ("RULE_VERSION", "Error", "ShotSealed", "__version__"),
     "_device_stream": ("Outcome", "Update"),
+    "analysis": ("Analysis", "analyze"),
     "cluster": ("Cluster",),
     "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
@@ -29,6 +30,8 @@ if TYPE_CHECKING:
     from seamgrid._core import __version__ as __version__
     from seamgrid._device_stream import Outcome as Outcome
     from seamgrid._device_stream import Update as Update
+    from seamgrid.analysis import Analysis as Analysis
+    from seamgrid.analysis import analyze as analyze
     from seamgrid.cluster import Cluster as Cluster
     from seamgrid.consumer import Consumer as Consumer
     from seamgrid.consumer import Correction as Correction

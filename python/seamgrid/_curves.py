@@ -93,6 +93,35 @@ def _fewest_words(
     return chosen
 
 
+def _line_through(lengths: Iterable[tuple[float, float]]) -> tuple[float, float] | None:
+    """The a and b that give each distance d its length a d + b, if three distances or more show them.
+
+    Any two lie on a line. And lengths that grow far faster than the distance would move the crossing.
+    """
+    pairs = sorted(set(lengths))
+    if len(pairs) < 3 or len({d for d, _ in pairs}) < len(pairs):
+        return None
+    (least, shortest), (most, longest) = pairs[0], pairs[-1]
+    a = (longest - shortest) / (most - least)
+    b = shortest - a * least
+    is_line = all(math.isclose(length, a * d + b) for d, length in pairs)
+    return (a, b) if is_line and 0 < a * least <= 2 * shortest else None
+
+
+def _by_line(
+    points: Sequence[Point], key: str, wordings: Sequence[Callable[[Point], str]]
+) -> dict[Point, str]:
+    """Words such as "rounds = 3 d + 2", for the points that no other words join with another distance."""
+    distances = defaultdict(set)
+    for wording, point in product(wordings, points):
+        distances[wording(point)].add(point.metadata["d"])
+    lonely = [point for point in points if all(len(distances[wording(point)]) == 1 for wording in wordings)]
+    if not (line := _line_through((point.metadata["d"], point.metadata[key]) for point in lonely)):
+        return {}
+    a, b = line
+    return dict.fromkeys(lonely, f"{key} = {a:.6g} d {'-' if b < 0 else '+'} {abs(b):.6g}")
+
+
 def _namer(points: Sequence[Point], key: str, leader: str) -> Namer:
     """Words a setting so that most points share the words: by itself, or in terms of `leader`."""
 
@@ -109,6 +138,8 @@ def _namer(points: Sequence[Point], key: str, leader: str) -> Namer:
     is_ratio = is_numeric(having, key) and is_numeric(having, leader) and 0 not in values_of(having, leader)
     if is_ratio and _may_follow(key, leader):
         wordings.append(by_ratio)
+        if leader == "d" and key in ROUNDS_KEYS and (lined := _by_line(having, key, wordings)):
+            wordings.append(lambda point: lined.get(point) or by_value(point))
     # Any two values rise or fall together, so with two only its name shows that a key follows.
     may_span = len(values_of(points, leader)) > 2 or (leader == "d" and re.fullmatch(_SIZE_KEYS, key))
     if key not in ROUNDS_KEYS and may_span and _follows(points, key, leader):
@@ -320,7 +351,7 @@ def panels(family: Sequence[Point], x: str) -> list[Panel]:
     if x == "d" and (noise := swept_key(family)) in keys:
         along_d += [key for key in keys if key == noise or _follows(family, key, noise)]
     curve_keys = [key for key in keys if key in along_d]
-    # Only along the distance may the shot's length change, and then in proportion.
+    # Only along the distance may the shot's length change, and then along a line.
     leader = "d" if x == "d" else ""
     shared = {
         key: _namer(family, key, leader)

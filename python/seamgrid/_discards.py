@@ -2,12 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import groupby
 
-from matplotlib.axes import Axes
-from matplotlib.ticker import PercentFormatter
-
-from seamgrid import _core, plots
+from seamgrid import _core
 from seamgrid._curves import Panel, panels
 from seamgrid._points import Point, grouped, sort_key
 
@@ -58,22 +54,3 @@ def named_points(panel: Panel) -> list[tuple[str, Point]]:
         for point in curve
     ]
     return sorted(named, key=lambda pair: sort_key(pair[1].metadata.get("d")))
-
-
-def draw_discards(axes: Axes, panel: Panel) -> None:
-    """A curve for each point, with its 95% band. It ends in an upper bound where no error is left."""
-    for name, point in named_points(panel):
-        # A cut that removes no error only makes the rate seem to rise.
-        cuts = [next(alike) for _, alike in groupby(cuts_of(point), key=lambda cut: cut.errors)]
-        measured = [cut for cut in cuts if cut.errors]
-        shares, rates = [cut.discarded for cut in measured], [cut.per_shot for cut in measured]
-        (line,) = axes.plot(
-            shares, [rate.value for rate in rates], ".-", markersize=3, label=plots.literal(name)
-        )
-        band = [rate.low for rate in rates], [rate.high for rate in rates]
-        axes.fill_between(shares, *band, color=line.get_color(), alpha=0.2, linewidth=0)
-        for cut in cuts[len(measured) :][:1]:
-            axes.plot(cut.discarded, cut.per_shot.high, "v", color=line.get_color(), fillstyle="none")
-    axes.set(xlabel="shots discarded", ylabel="logical errors per kept shot", yscale="log")
-    axes.xaxis.set_major_formatter(PercentFormatter(1))
-    plots.finish_axes(axes, panel.title)

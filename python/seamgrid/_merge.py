@@ -14,7 +14,7 @@ import sinter
 from seamgrid import _core
 from seamgrid._history import History
 from seamgrid._points import EARLIER_SPLITTING, UNCHECKED_ROUNDS, Point, Runs, grouped
-from seamgrid._sources import Source, check_independent, read_source
+from seamgrid._sources import Source, check_independent, read_source, source_of
 
 _OURS = re.compile(r"(?P<rule>seamgrid-[a-z]+)-(?P<version>[0-9])\b(?P<suffix>.*)")
 
@@ -110,12 +110,14 @@ def _counted(rows: Sequence[sinter.TaskStats], history: History, experiment: str
     return replace(_total([Point.from_row(row) for row in rows]), history=history, experiment=experiment)
 
 
-def read_points(paths: Sequence[Path], *, trust_rounds: bool = False) -> list[Point]:
+def read_points(results: Sequence[Path | sinter.TaskStats], *, trust_rounds: bool = False) -> list[Point]:
     """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file.
 
     With `trust_rounds`, a point's `unchecked_rounds` become its `rounds`, so it joins one that had those.
     """
-    sources = [read_source(path) for path in paths]
+    sources = [read_source(each) for each in results if not isinstance(each, sinter.TaskStats)]
+    if stats := [each for each in results if isinstance(each, sinter.TaskStats)]:
+        sources.append(source_of(stats))
     _check_names(sources)
     check_independent(sources)
     rows = defaultdict(list)

@@ -15,6 +15,10 @@ import numpy as np
 from seamgrid._fits import Count, Floats, Law, Suppression, Unsupported, fit_law, measured
 from seamgrid._points import Z_95, Interval
 
+TARGET_RATES = (1e-6, 1e-9, 1e-12)
+# No projection can see a floor that lies below all measured rates.
+IF_NO_FLOOR = "if no floor"
+
 # The least, the usual and the most. A shot of unknown length may have d rounds, or a fixed number.
 _POWERS = {"round": (-1.5, -0.5, 1.0), "shot": (-1.5, 0.5, 2.0)}
 _POWER_STEP = 0.25

@@ -68,6 +68,42 @@ def _row_in(line: bytes) -> sinter.TaskStats:
     return row.with_edits(decoder=row.decoder.strip(), strong_id=row.strong_id.strip())
 
 
+def _source(path: Path, placed: Sequence[tuple[str, sinter.TaskStats]], tallies: Any, records: Any) -> Source:
+    """`tallies` and `records` are from a sweep's tallies.json and run.json, or empty."""
+    rows, places = defaultdict(list), defaultdict(list)
+    for place, row in placed:
+        rows[row.strong_id].append(row)
+        places[row.strong_id].append(place)
+    labels = {f"{run['seed']}.{run['run']}" for run in records}
+    return Source(
+        path,
+        dict(rows),
+        dict(places),
+        {(run["seed"], run["run"]) for run in records},
+        {
+            (point["metadata"]["noise_id"], point["experiment"])
+            for point in tallies.get("points", {}).values()
+            if point.get("experiment")
+        },
+        {
+            key: Point.from_estimate(point)
+            for key, point in tallies.get("points", {}).items()
+            if "split" in point
+        },
+        histories(
+            str(path),
+            records,
+            (
+                (key, version_of(row.decoder), {run for run, *_ in labels_of(row)}, stated_by(row))
+                for key, alike in rows.items()
+                for row in alike
+            ),
+            # Older tallies don't say whose shots are whose.
+            tallies.get("own", dict.fromkeys(tallies.get("points", ()), labels)),
+        ),
+    )
+
+
 def read_source(path: Path) -> Source:
     """`path` is a sweep's directory, or a CSV file."""
     stats = path / "stats.csv" if path.is_dir() else path
@@ -81,40 +117,9 @@ def read_source(path: Path) -> Source:
 
     try:
         tallies = beside("tallies.json")
-        rows, places = defaultdict(list), defaultdict(list)
-        for place, line in _own_lines(stats) if tallies else _checked_lines(stats):
-            row = _row_in(line)
-            rows[row.strong_id].append(row)
-            places[row.strong_id].append(place)
-        records = beside("run.json").get("runs", [])
-        labels = {f"{run['seed']}.{run['run']}" for run in records}
-        return Source(
-            path,
-            dict(rows),
-            dict(places),
-            {(run["seed"], run["run"]) for run in records},
-            {
-                (point["metadata"]["noise_id"], point["experiment"])
-                for point in tallies.get("points", {}).values()
-                if point.get("experiment")
-            },
-            {
-                key: Point.from_estimate(point)
-                for key, point in tallies.get("points", {}).items()
-                if "split" in point
-            },
-            histories(
-                str(path),
-                records,
-                (
-                    (key, version_of(row.decoder), {run for run, *_ in labels_of(row)}, stated_by(row))
-                    for key, alike in rows.items()
-                    for row in alike
-                ),
-                # Older tallies don't say whose shots are whose.
-                tallies.get("own", dict.fromkeys(tallies.get("points", ()), labels)),
-            ),
-        )
+        lines = _own_lines(stats) if tallies else _checked_lines(stats)
+        placed = [(place, _row_in(line)) for place, line in lines]
+        return _source(path, placed, tallies, beside("run.json").get("runs", []))
     except FileNotFoundError:
         raise ValueError(
             f"there is no {stats.absolute()}; give a sweep's --out directory, or a CSV file of sinter's"
@@ -125,6 +130,11 @@ def read_source(path: Path) -> Source:
         raise ValueError(
             f"{path} has no results in sinter's format, or they are damaged: {error!r}"
         ) from None
+
+
+def source_of(stats: Sequence[sinter.TaskStats]) -> Source:
+    """As if they were a CSV file's rows."""
+    return _source(Path("the stats"), [(f"row {i} of the stats", row) for i, row in enumerate(stats)], {}, [])
 
 
 def labels_of(row: sinter.TaskStats) -> Iterator[tuple[str, int, int, int]]:

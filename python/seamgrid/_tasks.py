@@ -63,9 +63,9 @@ class Workload:
     # By the name of each file that was written: what the caller knows it as.
     origins: dict[str, str] = field(default_factory=dict)
 
-    def run(self, command: str, **flags: Any) -> str:
+    def run(self, *command: str, **flags: Any) -> str:
         try:
-            return run_program(command, self.file, **flags)
+            return run_program(*command, self.file, **flags)
         except Error as error:
             message = str(error)
         for name, origin in sorted(self.origins.items(), reverse=True):  # A name may begin a longer one.
@@ -253,12 +253,15 @@ def write_workload(
     decoders: Iterable[str] | None,
     seconds: float | None,
     out: Path | None = None,
+    workload_name: str | None = None,
     **keys: Any,
 ) -> Workload:
     """`keys` are those of a workload's entry, or None. Tasks that `out` has counted keep their points."""
     names = names_in(decoders)
     tasks = listed(work)
     if isinstance(tasks, Path):
+        if workload_name is not None:
+            raise Error("name is for tasks; a workload has its own")
         if given := [key for key, value in {**keys, "decoders": names or None}.items() if value is not None]:
             raise Error(f"{given[0]} is for tasks; a workload's entries have their own")
         return Workload(tasks.absolute(), [])
@@ -296,5 +299,6 @@ def write_workload(
             source["file_label"] = None if name == experiment.own_name else name
             workload.entries.append(Entry(origin, experiment, task.decoder, table | source))
     tables = [entry.table for entry in workload.entries if entry.is_run]
-    workload.file.write_text("\n".join(tables) + "\n", encoding="utf-8")
+    heading = [] if workload_name is None else [f"name = {_toml(workload_name)}\n"]
+    workload.file.write_text("\n".join([*heading, *tables]) + "\n", encoding="utf-8")
     return workload

@@ -1,6 +1,7 @@
 """The streaming client."""
 
 import copy
+import json
 import os
 import warnings
 from collections.abc import Iterable
@@ -12,6 +13,7 @@ import stim
 from seamgrid import _core
 from seamgrid._core import Error
 from seamgrid._padded_model import PaddedModel
+from seamgrid._program import run_program
 from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid._shot_length import check_length_is_clear, wanted_rounds
 from seamgrid.consumer import Consumer
@@ -197,6 +199,7 @@ class Cluster(SavedOnLeaving):
         self,
         tasks: "Work",
         *,
+        name: str | None = None,
         max_shots: int | None = None,
         max_errors: int | None = None,
         max_relative_error: float | None = None,
@@ -211,12 +214,25 @@ class Cluster(SavedOnLeaving):
         from seamgrid.sweeps import Job  # Streams needn't wait for sinter to load.
 
         keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
-        keys["trust_rounds"] = trust_rounds or None
         flags = {"seconds": seconds, "seed": seed, "save_failures": save_failures}
-        return Job._submit(self._file, tasks, flags, estimator=estimator, decoders=decoders, **keys)
+        return Job._submit(
+            self._file,
+            tasks,
+            flags,
+            workload_name=name,
+            trust_rounds=trust_rounds,
+            estimator=estimator,
+            decoders=decoders,
+            **keys,
+        )
+
+    def jobs(self) -> list["Job"]:
+        """Those that `seamgrid job list` shows, in its order."""
+        listed = json.loads(run_program("job", "list", cluster=self._file, json=True))
+        return [self.job(each["id"]) for each in listed]
 
     def job(self, id: str) -> "Job":
-        """One that was submitted earlier. Its results have the metadata that `stats.csv` would."""
+        """One that was submitted earlier."""
         from seamgrid.sweeps import Job
 
         return Job(self._file, id)

@@ -54,8 +54,18 @@ class Estimate:
     per_round: Interval | None  # None too unless the metadata has confirmed or trusted `rounds`.
 
 
+def _runs_in(out: Path) -> list[dict[str, Any]]:
+    return list(json.loads((out / "run.json").read_bytes())["runs"])
+
+
+def _noted_in(out: Path, run: Mapping[str, Any]) -> tuple[list[Entry], list[str]]:
+    """A job's run's entries and decoders. Empty unless it was given as tasks."""
+    is_of_tasks = Path(run["source"]).name == WORKLOAD
+    return noted_tasks((out / run["workload"]).read_text("utf-8") if is_of_tasks else "")
+
+
 def _ids_in(out: Path, run: int) -> list[str]:
-    (record,) = (each for each in json.loads((out / "run.json").read_bytes())["runs"] if each["run"] == run)
+    (record,) = (each for each in _runs_in(out) if each["run"] == run)
     return [each["strong_id"] for each in record.get("entries", ())]  # 0.3.0 wrote none.
 
 
@@ -344,30 +354,33 @@ def estimate(
 class Job:
     """A sweep on a cluster's own machines, from `Cluster.submit` or `Cluster.job`."""
 
-    def __init__(
-        self, cluster_file: Path, id: str, entries: Iterable[Entry] = (), decoders: Iterable[str] = ()
-    ) -> None:
+    def __init__(self, cluster_file: Path, id: str) -> None:
         self.id = id
         self._cluster_file = cluster_file
-        self._entries = list(entries)  # Of its first run.
-        self._decoders = list(decoders)
-        self._files: dict[str, bytes] = {}  # Of its tasks,
-        self._folder = ""  # and the name of their folder when they were submitted.
+        # The files of the tasks that it was given here, by the name that their folder then had.
+        self._files: dict[str, dict[str, bytes]] = {}
 
     def __repr__(self) -> str:
         return f"<seamgrid.Job {self.id}>"
 
-    @staticmethod
-    def _submit(cluster_file: Path, tasks: Work, flags: dict[str, Any], **keys: Any) -> "Job":
+    def _add_run(self, command: list[str], tasks: Work, flags: dict[str, Any], **keys: Any) -> str:
+        """Returns what the command printed."""
         names = names_in(keys.pop("decoders"))
+        keys["trust_rounds"] = keys["trust_rounds"] or None
         with _written(tasks, decoders=names, seconds=flags["seconds"], **keys) as (workload, _):
             if workload.entries and not any(entry.is_run for entry in workload.entries):
                 raise Error("no task asks for a shot, so there is no job to submit")
             if workload.entries:
                 note_tasks(workload, names)
-            printed = workload.run("submit", cluster=cluster_file, **flags)
-            job = Job(cluster_file, printed.split()[-1], workload.entries, names)
-            job._files, job._folder = _files_of(workload), workload.file.parent.name
+            printed = workload.run(*command, cluster=self._cluster_file, **flags)
+            if workload.entries:
+                self._files[workload.file.parent.name] = _files_of(workload)
+        return printed
+
+    @staticmethod
+    def _submit(cluster_file: Path, tasks: Work, flags: dict[str, Any], **keys: Any) -> "Job":
+        job = Job(cluster_file, "")
+        job.id = job._add_run(["submit"], tasks, flags, **keys).split()[-1]
         return job
 
     def _run(self, verb: str, **options: Any) -> str:
@@ -379,20 +392,50 @@ class Job:
             self._run("fetch", out=folder, plots=False)
             yield Path(folder)
 
-    def _read(self, read: Callable[[list[Entry], list[str], Path], list[Result]]) -> list[Result]:
+    def _read(self, read: Callable[[list[Entry], list[str], Path, int], list[Result]]) -> list[Result]:
+        """Those of its runs' tasks in order. Unless it was given tasks here, any other points follow."""
         with self._fetched() as out:
-            first, *later = json.loads((out / "run.json").read_bytes())["runs"]
-            if self._entries or Path(first["source"]).name != WORKLOAD:
-                return read(self._entries, self._decoders, out)
-            workload = (out / first["workload"]).read_text("utf-8")
-            entries, decoders = noted_tasks(workload)
-            if not entries:
-                return _in_order_of(workload, read([], [], out))
-            results = read(entries, decoders, out)
+            runs = _runs_in(out)
+            noted = {run["run"]: _noted_in(out, run) for run in runs}
+            groups = [read(*tasks, out, number) for number, tasks in noted.items() if tasks[0]]
+            if len(groups) < len(runs) and not self._files:
+                others = read([], [], out, 0)
+                if not noted[1][0] and Path(runs[0]["source"]).name == WORKLOAD:
+                    others = _in_order_of((out / runs[0]["workload"]).read_text("utf-8"), others)
+                groups.append(others)
+        results: list[Result] = []
+        for group in groups:
             ids = {each.strong_id for each in results}
-            return results + [
-                each for each in (read([], [], out) if later else ()) if each.strong_id not in ids
-            ]
+            results += [each for each in group if each.strong_id not in ids]
+        return results
+
+    @property
+    def name(self) -> str:
+        """As `seamgrid job list` shows it."""
+        return str(json.loads(self._run("show", json=True))["name"])
+
+    def extend(
+        self,
+        tasks: Work,
+        *,
+        max_shots: int | None = None,
+        max_errors: int | None = None,
+        max_relative_error: float | None = None,
+        trust_rounds: bool = False,
+        estimator: str | None = None,
+        decoders: Iterable[str] | None = None,
+        seconds: float | None = None,
+        seed: int | None = None,
+        save_failures: int | None = None,
+    ) -> "Job":
+        """Adds a run. A task that the job has counted goes on, and its limits include those shots."""
+        keys = {"max_shots": max_shots, "max_errors": max_errors, "max_relative_error": max_relative_error}
+        flags = {"seconds": seconds, "seed": seed, "save_failures": save_failures}
+        command = ["job", "extend", self.id]
+        self._add_run(
+            command, tasks, flags, trust_rounds=trust_rounds, estimator=estimator, decoders=decoders, **keys
+        )
+        return self
 
     def state(self) -> str:
         """One of "queued", "running", "done", "cancelled" and "failed"."""
@@ -419,23 +462,26 @@ class Job:
                         continue
                     file = out / f"report-{run}.json"
                     report = json.loads((file if file.exists() else out / "report.json").read_bytes())
-                    if not _warns_instead(self._entries if run == 1 else [], out, report):
+                    (record,) = (each for each in _runs_in(out) if each["run"] == run)
+                    if not _warns_instead(_noted_in(out, record)[0], out, report):
                         raise Error(f"job {self.id} has failed: in run {run}, {failures[run]}") from None
         return self
 
     def stats(self) -> list[sinter.TaskStats]:
         """The counts so far."""
-        return self._read(lambda entries, decoders, out: _stats(_rows(entries, out, 1), entries, decoders))
+        return self._read(
+            lambda entries, decoders, out, run: _stats(_rows(entries, out, run), entries, decoders)
+        )
 
     def estimates(self) -> list[Estimate]:
         """What splitting has given so far."""
-        return self._read(lambda entries, _, out: _estimates(entries, out, 1))
+        return self._read(lambda entries, _, out, run: _estimates(entries, out, run))
 
     def fetch(self, out: str | os.PathLike[str]) -> None:
         """Writes what a sweep writes."""
         self._run("fetch", out=Path(out))
-        if self._files:
-            _keep(self._files, Path(out), self._folder)
+        for folder, files in self._files.items():
+            _keep(files, Path(out), folder)
 
     def cancel(self) -> None:
         """Stops it, and keeps what it has counted."""

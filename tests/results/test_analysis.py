@@ -14,9 +14,10 @@ from matplotlib.figure import Figure
 from scipy.stats import binom
 
 from harness import seamgrid
+from seamgrid._analysis_plots import _draw_slopes
 from seamgrid._fits import fit_threshold
 from seamgrid._points import Point
-from seamgrid.analysis import Analysis, _draw_slopes
+from seamgrid.analysis import Analysis
 from seamgrid.circuits import modular_memory
 from sweeping import SMALL, Sweep
 

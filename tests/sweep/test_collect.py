@@ -150,8 +150,25 @@ def test_a_comparison_is_kept_extended_and_the_same_in_a_job(cluster_file: Path,
     assert f"{versus['only_this']} : {versus['only_other']} seamgrid-plain-2" in sweep.printed
 
 
-def test_the_manuals_examples_run(cluster_file: Path) -> None:
+def test_the_manuals_examples_run(
+    cluster_file: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
     exec("".join(blocks("collect.md", "python")).replace("cluster.toml", str(cluster_file)), {})
+    assert (tmp_path / "seams.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_a_job_is_named_listed_and_extended(cluster_file: Path) -> None:
+    first, second = (sinter.Task(circuit=CIRCUIT, json_metadata={"k": [k]}) for k in (1, 2))
+    cluster = seamgrid.Cluster(cluster_file)
+    job = cluster.submit([first], name="monday", max_shots=300).wait()
+    rows = job.extend([second, first], max_shots=500).wait().stats()
+    assert [(row.json_metadata, row.shots) for row in rows] == [({"k": [1]}, 500), ({"k": [2]}, 500)]
+    (listed,) = (each for each in cluster.jobs() if each.id == job.id)
+    assert (listed.name, listed.stats()) == ("monday", rows)
+    with pytest.raises(seamgrid.Error, match="name"):
+        cluster.submit([first], name="two\nlines", max_shots=1)
+    job.delete()
 
 
 @pytest.mark.parametrize("whole_group", [False, True])
