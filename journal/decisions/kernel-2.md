@@ -200,6 +200,19 @@ These ideas ended on paper:
 | Settle small clusters by a table, and let them sleep like couples | They must mark their rows so that others can find them, which is most of their cost. |
 | Share the overlap of consecutive windows, by [batons](legs.md) | It needs a scout that is longer than a Z-basis buffer. It could save a sixth in the X basis. |
 
+### The fifth round
+
+On a busy virtual Zen 5, in turns of a few milliseconds, on the night's mix. The first two rows' own shares are from the prototype.
+
+| Change | Time, with those above it |
+|---|---|
+| With AVX-512, vectors find the backers' offers in one flat table. Guiding takes 9.7 cycles a defect, not 12.2. | 0.977 |
+| Claims are staked eight at a time, and pairing's tiles have 60 KB, not 20 | 0.964 (0.962 to 0.978 in five passes) |
+| All of that with AVX2 | 0.989 (0.984 to 0.996) |
+
+A Xeon preferred the smaller tiles, which are worth 0.7% here. We had none to time again.
+Newer compilers, profile-guided builds, huge pages for the tables, other prefetching, and fewer instructions in eleven loops each came within 2% of no change. The loops seem bound by latency and stores.
+
 ## Cold memory
 
 **Problem.** A unit's first large windows took 25 to 50 ms where 6 were expected, with only 4 to 10 page faults. On those virtual machines a fresh
