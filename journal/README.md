@@ -52,7 +52,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Who owns a local cluster](decisions/local-clusters.md)
 - [A log that nobody reads](decisions/log-queue.md)
 - [The round log](decisions/log.md)
-- [Fewer turns, packets and syncs](decisions/longer-turns.md)
+- [Longer turns for jobs](decisions/longer-turns.md)
 - [A device that waits for its corrections](decisions/low-latency.md)
 - [Compiling models](decisions/models.md)
 - [Host names, and links that heal](decisions/names-and-redials.md)

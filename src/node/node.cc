@@ -133,8 +133,8 @@ class Node::State final : roundlog::Host {
 
   std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
     turn_clock_.count_batch();
-    if (const HeldStream* const held = streams_.find(stream); held && held->record.low_latency)
-      turn_clock_.hurry(loop_.now());
+    if (const HeldStream* const held = streams_.find(stream); held && !may_wait_long(held->record))
+      held->record.low_latency ? turn_clock_.hurry(loop_.now()) : turn_clock_.keep_short(loop_.now());
     return streams_.admit(stream, batch);
   }
 

@@ -10,6 +10,12 @@ inline roundlog::Placement placement_of(const StreamRecord& stream) {
   return {stream.placement, stream.replicas, stream.moving_to, stream.token};
 }
 
+/// Whether a busy loop may keep the stream's batches waiting for a few milliseconds, to share their costs. No
+/// program waits for the answers of a job's stream, and its clock goes on without them.
+inline bool may_wait_long(const StreamRecord& stream) {
+  return stream.job_run != 0 && !stream.low_latency && !stream.background;
+}
+
 /// Until the node has a catalog, there is one cell.
 inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
   roundlog::ClusterInfo info{

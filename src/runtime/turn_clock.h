@@ -20,10 +20,18 @@ class TurnClock {
   static constexpr double kShareOfGap = 0.02;
   static constexpr Duration kHurryLasts = std::chrono::seconds(3);
 
+  static constexpr Duration kLongestPeriodForJobs = std::chrono::milliseconds(4);
+
+  /// The period of a loop that has only `may_wait_long` streams, where others would have `period`. See
+  /// journal/decisions/longer-turns.md.
+  static Duration lengthened(Duration period) { return std::min(4 * period, kLongestPeriodForJobs); }
+
   /// At `batches_for_millisecond` a second, the period is 1 ms.
   explicit TurnClock(double batches_for_millisecond) : batches_for_millisecond_(batches_for_millisecond) {}
 
   void count_batch() { batches_++; }
+  /// Periods aren't `lengthened` for a while, since a stream that may not wait long is using the loop.
+  void keep_short(Time now) { short_until_ = now + kHurryLasts; }
   /// There is no clock for a while, since a stream of low latency is using the loop.
   void hurry(Time now) { hurried_until_ = now + kHurryLasts; }
 
@@ -35,7 +43,8 @@ class TurnClock {
     const bool saves_turns = std::min(in_a_turn, rate * to_seconds(kLongestPeriod)) >= 2;
     const Duration period =
         from_seconds(std::max(1e-3 * rate / batches_for_millisecond_, saves_turns ? in_a_turn / rate : 0));
-    return period < kShortestPeriod || now < hurried_until_ ? Duration() : std::min(period, kLongestPeriod);
+    if (period < kShortestPeriod || now < hurried_until_) return {};
+    return now < short_until_ ? std::min(period, kLongestPeriod) : lengthened(period);
   }
 
  private:
@@ -43,6 +52,7 @@ class TurnClock {
   uint64_t batches_ = 0;
   Time since_;
   Time hurried_until_;
+  Time short_until_;
 };
 
 }  // namespace seamgrid

@@ -12,6 +12,7 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   Time now;
   const auto period_at = [&](int batches_per_second) {
     for (int batch = 0; batch < batches_per_second; batch++) clock.count_batch();
+    clock.keep_short(now);
     return clock.period(now += 1s);
   };
   EXPECT_EQ(period_at(1000), 0ms);
@@ -24,10 +25,28 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   EXPECT_EQ(period_at(16'000), 1ms);
 }
 
+TEST(TurnClock, TurnsAreLongOnlyWhileEveryStreamMayWait) {
+  TurnClock clock(16'000);
+  Time now;
+  const auto period_at = [&](int batches_per_second) {
+    for (int batch = 0; batch < batches_per_second; batch++) clock.count_batch();
+    return clock.period(now += 2s);
+  };
+  EXPECT_EQ(period_at(2 * 1000), 0ms);
+  EXPECT_EQ(period_at(2 * 8000), 2ms);
+  EXPECT_EQ(period_at(2 * 500'000), TurnClock::kLongestPeriodForJobs);
+  clock.keep_short(now);
+  EXPECT_EQ(period_at(2 * 16'000), 1ms);
+  EXPECT_EQ(period_at(2 * 16'000), 4ms);
+  clock.hurry(now);
+  EXPECT_EQ(period_at(2 * 16'000), 0ms);
+}
+
 TEST(TurnClock, SlowStreamsShareTurnsOnlyIfThereAreEnoughBatches) {
   const auto period = [](int batches, size_t streams) {
     TurnClock clock(16'000);
     for (int batch = 0; batch < batches; batch++) clock.count_batch();
+    clock.keep_short({});
     return clock.period(Time(1s), streams);
   };
   EXPECT_EQ(period(2000, 2000), 2ms);

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "client/core/stream_end.h"
+#include "protocol/placement.h"
 
 namespace seamgrid {
 namespace {
@@ -39,6 +40,7 @@ StreamTable<StreamEnd>& ClientCore::table_of(const StreamEnd& stream) {
 
 void ClientCore::add(StreamEnd& stream) {
   table_of(stream).add(stream.id(), stream);
+  if (!may_wait_long(stream.record())) impatient_ends_++;
   if (free_alarms_.empty()) {
     free_alarms_.push_back(ends_.size());
     ends_.emplace_back();
@@ -51,6 +53,7 @@ void ClientCore::add(StreamEnd& stream) {
 
 void ClientCore::remove(StreamEnd& stream) {
   table_of(stream).remove(stream.id(), stream);
+  if (!may_wait_long(stream.record())) impatient_ends_--;
   alarms_.set(stream.alarm, Time::max());
   ends_[free_alarms_.emplace_back(stream.alarm)] = nullptr;
   std::ranges::replace(touched_, &stream, nullptr);

@@ -31,6 +31,8 @@ class ClientCore {
   CatalogClient& catalog() { return catalog_; }
   ConsumerSet& consumers() { return consumers_; }
   size_t streams() const { return std::max(producer_ends_.size(), consumer_ends_.size()); }
+  /// Whether all of its streams `may_wait_long`.
+  bool may_turn_slowly() const { return impatient_ends_ == 0; }
   void never_rest() { longest_rest_ = {}; }
 
   // For `StreamEnd`.
@@ -67,6 +69,7 @@ class ClientCore {
   const std::unique_ptr<Timer> flush_timer_;
   Duration longest_rest_ = kLongestRest;
   Time next_slow_tick_;
+  size_t impatient_ends_ = 0;
   bool idle_ = false;  ///< The timer is set for `kIdleTick`.
 };
 

@@ -16,6 +16,7 @@ class StreamEnd {
   virtual ~StreamEnd();
 
   StreamId id() const { return record_.id; }
+  const StreamRecord& record() const { return record_; }
   Role role() const { return role_; }
   /// Why it has failed for good, or empty.
   const std::string& failure() const { return failure_; }
