@@ -14,6 +14,7 @@
 #include "control/privileges.h"
 #include "job/host/local_host.h"
 #include "log/storage/copy_marks.h"
+#include "net/local_link.h"
 #include "net/lookup.h"
 #include "node/local_machine.h"
 
@@ -78,8 +79,11 @@ int serve(Arguments& arguments) {
                      has_copied_journal(arguments.machine.data_dir));
   keep_heap_warm();
   arguments.machine.on_socket_thread = share_warm_heap;
-  arguments.machine.make_jobs = std::bind_front(make_local_job_host, options.cluster, options.id,
-                                                arguments.machine.data_dir, arguments.machine.pool.units + 1);
+  const Door door;
+  arguments.machine.door = &door.inside;
+  arguments.machine.make_jobs =
+      std::bind_front(make_local_job_host, options.cluster, options.id, arguments.machine.data_dir,
+                      arguments.machine.pool.units + 1, std::cref(door.outside));
   while (!run_node(options, arguments.machine)) log_info("node {} starts again", options.id);
   log_info("node {} stops", options.id);
   return 0;

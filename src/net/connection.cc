@@ -9,14 +9,11 @@
 
 #include "base/error.h"
 #include "base/file.h"
-#include "net/delivery.h"
 #include "net/dial.h"
-#include "net/due_writes.h"
-#include "net/frame_queue.h"
-#include "net/frames_ahead.h"
 #include "net/handshakes.h"
-#include "net/movable_connection.h"
+#include "net/local_link.h"
 #include "net/peer_name.h"
+#include "net/stream_connection.h"
 #include "net/tls_session.h"
 
 namespace seamgrid {
@@ -26,8 +23,6 @@ using asio::ip::tcp;
 using namespace std::chrono_literals;
 
 constexpr auto kGreetingTimeout = 30s;
-/// Enough to share a system call, and little enough to encrypt without keeping other connections waiting.
-constexpr size_t kBytesPerTurn = size_t{256} << 10;
 constexpr size_t kHandshakeBytes = size_t{4} << 10;
 constexpr int kProbeSeconds = 10;  // An idle peer that misses three probes is gone.
 
@@ -69,86 +64,40 @@ void tune(int socket, bool is_caller) {
   }
 }
 
-class TcpConnection;
-
-/// The connections of one `io_context` that have something to write, and no write under way.
-class DueWrites final : public asio::io_context::service {
- public:
-  static inline asio::io_context::id id;
-
-  explicit DueWrites(asio::io_context& io) : service(io) {}
-
-  void add(std::shared_ptr<TcpConnection> connection) {
-    due_.push_back(std::move(connection));
-    if (!std::exchange(is_posted_, true))
-      asio::post(get_io_context(), [this] { is_posted_ = false, write(); });
-  }
-  bool write();
-
- private:
-  void shutdown() override { due_.clear(); }
-
-  std::deque<std::shared_ptr<TcpConnection>> due_;
-  bool is_posted_ = false;
-};
-
-/// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
-class TcpConnection final : public Connection,
-                            public FramesAhead,
-                            public KnowsDelivery,
-                            public MovableConnection,
-                            public std::enable_shared_from_this<TcpConnection> {
+class TcpConnection final : public StreamConnection {
  public:
   /// `remote` is where to connect to, unless the socket was accepted.
   TcpConnection(tcp::socket socket, const TlsContext& tls, std::optional<Address> remote)
-      : socket_(std::move(socket)), deadline_(socket_.get_executor()), remote_(std::move(remote)) {
+      : StreamConnection(static_cast<asio::io_context&>(socket.get_executor().context())),
+        socket_(std::move(socket)),
+        deadline_(socket_.get_executor()),
+        remote_(std::move(remote)) {
     if (tls) {
       tls_ = std::make_unique<TlsSession>(*tls->native_handle(),
                                           remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
     }
-    queued_.push_greeting();
   }
 
-  /// The owner's reference: dropping it closes the connection.
   static std::shared_ptr<Connection> make(tcp::socket socket, const TlsContext& tls,
                                           std::optional<Address> remote) {
-    auto self = std::make_shared<TcpConnection>(std::move(socket), tls, std::move(remote));
-    return {self.get(), [self](Connection*) mutable { std::exchange(self, nullptr)->close(); }};
+    return owned(std::make_shared<TcpConnection>(std::move(socket), tls, std::move(remote)));
   }
 
   void start(Handlers handlers) override {
     handlers_ = std::move(handlers);
     if (unhandled_ != 0) {
-      return asio::post(socket_.get_executor(), [self = shared_from_this()] {
+      return asio::post(socket_.get_executor(), [self = shared()] {
         self->write();
         if (!self->closed_) self->on_read(self->unhandled_);
       });
     }
     deadline_.expires_after(kGreetingTimeout);
-    deadline_.async_wait([self = shared_from_this()](std::error_code cancelled) {
+    deadline_.async_wait([self = shared()](std::error_code cancelled) {
       if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
     });
     if (!remote_) return begin();
-    lookup_.emplace(due_.get_io_context(), *remote_,
-                    then([this](const Lookup::Endpoints& found) { connect(found); }));
+    lookup_.emplace(io_, *remote_, then([this](const Lookup::Endpoints& found) { connect(found); }));
   }
-
-  void send(ByteView frame) override {
-    if (closed_) return;
-    queued_.push(frame);
-    write_soon();
-  }
-
-  void send(FrameQueue& frames) override {
-    if (closed_) return void(frames = {});
-    queued_.splice(frames);
-    write_soon();
-  }
-
-  size_t queued_bytes() const override { return queued_.size(); }
-  void skip_frames_over(size_t bytes) override { reader_.skip_frames_over(bytes); }
-  bool has_next_frame() const override { return reader_.has_next(); }
-  uint64_t received_bytes() const override { return received_; }
 
   Delivery delivery() override {
     if (lookup_ && !dial_) return Delivery::kAwaitsName;
@@ -162,20 +111,10 @@ class TcpConnection final : public Connection,
     return received_at_timeout_ == received_ ? Delivery::kDoneLate : Delivery::kDone;
   }
 
-  void when_written(std::function<void()> action) override {
-    if (closed_) return;
-    waiting_.emplace_back(written_ + queued_.size(), std::move(action));
-    write_soon();
-  }
-
-  const std::string& peer_name() const override { return peer_name_; }
-
-  void leave(std::function<void(Reopen)> on_left) override { on_left_ = std::move(on_left); }
-  void ask_after_reads(std::function<bool()> reads_on) override { reads_on_ = std::move(reads_on); }
-  void read_on() override { read(); }
-
  private:
-  friend DueWrites;
+  std::shared_ptr<TcpConnection> shared() {
+    return std::static_pointer_cast<TcpConnection>(shared_from_this());
+  }
 
   /// A connection between two threads. It has read `unhandled` bytes, and has nothing to write.
   struct Moving {
@@ -225,16 +164,15 @@ class TcpConnection final : public Connection,
   };
   template <class Step>
   Then<Step> then(Step step) {
-    return {shared_from_this(), std::move(step)};
+    return {shared(), std::move(step)};
   }
 
   void connect(const Lookup::Endpoints& found) {
-    dial_.emplace(due_.get_io_context(), remote_->host, found,
-                  [self = shared_from_this()](std::error_code error, tcp::socket socket) {
-                    if (error) return self->fail(error.message());
-                    self->socket_ = std::move(socket);
-                    self->begin();
-                  });
+    dial_.emplace(io_, remote_->host, found, [self = shared()](std::error_code error, tcp::socket socket) {
+      if (error) return self->fail(error.message());
+      self->socket_ = std::move(socket);
+      self->begin();
+    });
   }
 
   void begin() {
@@ -265,7 +203,7 @@ class TcpConnection final : public Connection,
       }
     };
     guarded([&] {
-      run_handshake_step(due_.get_io_context(), step, [self = shared_from_this(), failure] {
+      run_handshake_step(io_, step, [self = shared(), failure] {
         if (!self->closed_) self->write_handshake(*failure);
       });
     });
@@ -305,19 +243,18 @@ class TcpConnection final : public Connection,
     }
   }
 
-  void read() {
+  void read() override {
     if (closed_) return;
     const std::span<uint8_t> space = tls_ ? std::span(encrypted_) : reader_.space();
-    socket_.async_read_some(asio::buffer(space.data(), space.size()), then([this](size_t count) {
-                              on_left_ && !writer_busy_ ? move_out(count) : on_read(count);
-                            }));
+    socket_.async_read_some(asio::buffer(space.data(), space.size()),
+                            then([this](size_t count) { may_leave() ? move_out(count) : on_read(count); }));
   }
 
   void on_read(size_t count) {
     received_ += count;
     if (tls_) tls_->receive(ByteView(encrypted_).first(count));
     guarded([&] { tls_ ? decrypt() : deliver(count); });
-    if (!closed_ && (!reads_on_ || reads_on_())) read();
+    read_again();
   }
 
   void decrypt() {
@@ -329,20 +266,7 @@ class TcpConnection final : public Connection,
     }
   }
 
-  void deliver(size_t count) {
-    reader_.received(count);
-    while (!closed_) {
-      const std::optional<ByteView> frame = reader_.next();
-      if (!frame) return;
-      handlers_.on_frame(*frame);
-    }
-  }
-
-  void write_soon() {
-    if (!std::exchange(writer_busy_, true)) due_.add(shared_from_this());
-  }
-
-  void write() {
+  void write() override {
     if (closed_) return;
     const size_t size = std::min(queued_.size(), kBytesPerTurn);
     queued_.peek(size, views_);
@@ -370,24 +294,11 @@ class TcpConnection final : public Connection,
           std::span(buffers_).subspan(first),
           then([this, first, size](size_t more) { on_written(first, size, more); }));
     }
-    queued_.drop(size);
-    written_ += size;
-    while (!closed_ && !waiting_.empty() && waiting_.front().first <= written_) {
-      const std::function<void()> action = std::move(waiting_.front().second);
-      waiting_.pop_front();
-      action();
-    }
-    writer_busy_ = false;
-    if (queued_.size() != 0 || (tls_ && tls_->has_output())) write_soon();
+    count_written(size);
+    if (tls_ && tls_->has_output()) write_soon();
   }
 
-  void fail(const std::string& reason) {
-    if (closed_) return;
-    close();
-    if (handlers_.on_closed) handlers_.on_closed(reason);
-  }
-
-  void close() {
+  void close() override {
     closed_ = true;
     std::error_code ignored;
     // Or the system would deliver its bytes long after those of the connection that replaces it.
@@ -400,47 +311,21 @@ class TcpConnection final : public Connection,
   }
 
   tcp::socket socket_;
-  DueWrites& due_ =
-      asio::use_service<DueWrites>(static_cast<asio::io_context&>(socket_.get_executor().context()));
   std::optional<Lookup> lookup_;
   std::optional<Dial> dial_;
   asio::steady_timer deadline_;
   std::unique_ptr<TlsSession> tls_;
   Bytes encrypted_;  // Where TLS receives.
   std::optional<Address> remote_;
-  Handlers handlers_;
-  std::function<void(Reopen)> on_left_;
-  std::function<bool()> reads_on_;
   size_t unhandled_ = 0;  // Of the last read before it moved here.
-  std::string peer_name_;
-  FrameReader reader_;
-  FrameQueue queued_;  // With what is being written.
-  std::vector<ByteView> views_;
   std::vector<asio::const_buffer> buffers_;
-  uint64_t written_ = 0;
-  uint64_t received_ = 0;
-  std::optional<uint64_t> received_at_timeout_;                     // When `delivery` last saw TCP retry.
-  std::deque<std::pair<uint64_t, std::function<void()>>> waiting_;  // Each for a value of `written_`.
-  bool writer_busy_ = true;  // A write is under way, posted, or due once the connection is made.
-  bool closed_ = false;
+  std::optional<uint64_t> received_at_timeout_;  // When `delivery` last saw TCP retry.
 };
-
-bool DueWrites::write() {
-  bool has_more = false;
-  for (size_t left = due_.size(); left != 0; left--) {
-    const std::shared_ptr<TcpConnection> connection = std::move(due_.front());
-    due_.pop_front();
-    connection->write();
-    has_more |= connection->writer_busy_;
-  }
-  return has_more || !due_.empty();
-}
 
 }  // namespace
 
-bool write_what_is_due(asio::io_context& io) { return asio::use_service<DueWrites>(io).write(); }
-
 std::shared_ptr<Connection> connect_to(asio::io_context& io, const Address& address, const TlsContext& tls) {
+  if (const Fd* const door = door_to(address)) return connect_through(io, *door);
   return TcpConnection::make(tcp::socket(io), tls, address);
 }
 

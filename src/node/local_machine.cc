@@ -4,6 +4,8 @@
 
 #include "control/credentials.h"
 #include "control/disk_room.h"
+#include "net/local_link.h"
+#include "net/peer_name.h"
 #include "pool/local_pool.h"
 #include "system/directory.h"
 
@@ -14,6 +16,7 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
       options_(std::move(options)),
       self_(node.cluster.node(node.id)),
       has_peers_(node.cluster.nodes.size() > 1),
+      own_name_(node.cluster.credentials.empty() ? unix_user_name(geteuid()) : node_common_name(node.id)),
       tls_(node_tls(node.cluster, node.id)),
       network_(loop.io(), tls_),
       control_(loop, node.cluster, node.id, options_.data_dir, node.access, options_.make_jobs),
@@ -32,8 +35,11 @@ SocketThreads* LocalMachine::threads_for_sockets() {
 }
 
 std::shared_ptr<void> LocalMachine::listen(Listener::OnAccept on_accept) {
-  return std::make_shared<Listener>(loop_.io(), Address{listen_host(self_), self_.port}, tls_,
-                                    std::move(on_accept));
+  auto port =
+      std::make_shared<Listener>(loop_.io(), Address{listen_host(self_), self_.port}, tls_, on_accept);
+  if (options_.door == nullptr) return port;
+  return std::make_shared<std::array<std::shared_ptr<void>, 2>>(std::to_array<std::shared_ptr<void>>(
+      {port, listen_at(loop_.io(), *options_.door, own_name_, std::move(on_accept))}));
 }
 
 // Connections get at most half of the process's descriptors, so that the journal, the units and the links to

@@ -12,6 +12,8 @@ struct LocalMachineOptions {
   Path data_dir;
   PoolOptions pool;
   LocalControlMachine::MakeJobs make_jobs;
+  /// Optional: the inside of the `Door` through which its own generator calls.
+  const Fd* door = nullptr;
   /// Optional: called first on each thread beside the loop that allocates the rounds' memory.
   Loop::Task on_socket_thread;
   /// The pool and every connection get the threads that they have on a large, busy machine. Elsewhere those
@@ -44,6 +46,7 @@ class LocalMachine final : public Machine {
   const LocalMachineOptions options_;
   const Member self_;
   const bool has_peers_;
+  const std::string own_name_;  ///< As its generator would have over TCP.
   const TlsContext tls_;
   TcpNetwork network_;
   LocalControlMachine control_;

@@ -14,11 +14,11 @@ namespace {
 class LocalHostMachine final : public HostMachine {
  public:
   LocalHostMachine(const ClusterFile& cluster, NodeId self, const Path& data_dir, uint32_t cores,
-                   const ControlBackend& control)
+                   const Fd& door, const ControlBackend& control)
       : peers_(cluster, node_identity(cluster, self)),
         store_(cluster, self, data_dir, *control.catalog, peers_, threads_, control.down,
                control.follows_catalog),
-        keeper_(threads_, store_.files().directory(), [=, catalog = control.catalog] {
+        keeper_(threads_, store_.files().directory(), door, [=, catalog = control.catalog] {
           GeneratorSetup setup{cluster.name, {},    cluster.replicas, cluster.credentials,
                                self,         cores, data_dir};
           const Catalog head = catalog->head();
@@ -59,10 +59,12 @@ class LocalHostMachine final : public HostMachine {
 }  // namespace
 
 std::unique_ptr<JobService> make_local_job_host(const ClusterFile& cluster, NodeId self, const Path& data_dir,
-                                                uint32_t cores, const ControlBackend& control) {
+                                                uint32_t cores, const Fd& door,
+                                                const ControlBackend& control) {
   return std::make_unique<JobHost>(
       cluster, self, control,
-      std::make_unique<LocalHostMachine>(cluster, self, std::filesystem::absolute(data_dir), cores, control));
+      std::make_unique<LocalHostMachine>(cluster, self, std::filesystem::absolute(data_dir), cores, door,
+                                         control));
 }
 
 }  // namespace seamgrid

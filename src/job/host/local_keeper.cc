@@ -26,8 +26,10 @@ void bound_log(const Path& log) {
 
 }  // namespace
 
-GeneratorKeeper::GeneratorKeeper(Threads& threads, Path directory, std::function<GeneratorSetup()> setup)
+GeneratorKeeper::GeneratorKeeper(Threads& threads, Path directory, const Fd& door,
+                                 std::function<GeneratorSetup()> setup)
     : directory_(std::move(directory)),
+      door_(door),
       setup_(std::move(setup)),
       no_lead_until_(Clock::now() + HostPolicy::kNoLeadAfterStart),
       thread_(threads.repeat([this] { return step(); })) {}
@@ -97,10 +99,13 @@ void GeneratorKeeper::start() {
   setup.lead_after_ms = static_cast<uint32_t>((std::max(no_lead_until_, now) - now) / HostPolicy::Ms(1));
   make_directories(directory_);
   replace_file(directory_ / "generator.setup", pack(setup));
+  const auto own = std::ranges::find(setup.nodes, setup.self, &Member::id);
+  if (own == setup.nodes.end()) throw Error("node {} is no member", setup.self);
   silent_steps_ = 0;
   generator_ = spawn({.program = "/proc/self/exe",
-                      .arguments = {"generator", directory_ / "generator.setup"},
-                      .log = directory_ / kLog});
+                      .arguments = {"generator", directory_ / "generator.setup", to_string(own->address())},
+                      .log = directory_ / kLog,
+                      .descriptors = {door_.get()}});
   witness_.reset();  // The node has a link for only one.
 }
 

@@ -12,8 +12,8 @@ namespace seamgrid {
 /// Keeps a generator's process running while one is wanted, and ends it with itself. For any threads.
 class GeneratorKeeper {
  public:
-  /// Its setup and its log go to `directory`.
-  GeneratorKeeper(Threads& threads, Path directory, std::function<GeneratorSetup()> setup);
+  /// Its setup and its log go to `directory`. It gets `door` as its descriptor 3.
+  GeneratorKeeper(Threads& threads, Path directory, const Fd& door, std::function<GeneratorSetup()> setup);
   ~GeneratorKeeper();
 
   void want(bool is_wanted);
@@ -29,6 +29,7 @@ class GeneratorKeeper {
   void stop();
 
   const Path directory_;
+  const Fd& door_;
   const std::function<GeneratorSetup()> setup_;
   std::atomic<bool> is_wanted_ = false;
   std::atomic<uint32_t> silent_steps_ = 0;
