@@ -49,7 +49,9 @@ struct Append {
 /// A quorum of the request's placement has saved this prefix. There is no reply.
 struct Commit {
   Mark mark;
-  SG_FIELDS(mark)
+  /// The stream's move may not end yet, since too few of the new replicas have all its bytes.
+  bool holds_up_move = false;
+  SG_FIELDS(mark, holds_up_move)
 };
 
 /// Fences lesser epochs of the cursor, and asks for it.
@@ -109,7 +111,8 @@ struct Appended {
   /// Of the mark at `held`. After a restore, an epoch no longer tells whose entries a replica has. Earlier
   /// releases send none.
   std::optional<uint64_t> held_hash;
-  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room, disk_ms, held_hash)
+  bool lacks_bytes = false;  ///< Some unreleased entry is thin. It says so only during a move.
+  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room, disk_ms, held_hash, lacks_bytes)
 };
 
 /// A writer and a cursor writer never share an epoch, since their identities differ.

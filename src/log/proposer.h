@@ -82,6 +82,7 @@ class Proposer {
   Duration round_trip(NodeId to) const { return options_.round_trip(to); }
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
+  StreamId stream() const { return options_.stream; }
   const Epoch& epoch() const { return epoch_; }
   bool is_owner() const { return owned_ && !options_.coordinates_for; }
   bool is_opening() const { return !owned_ && !options_.coordinates_for; }

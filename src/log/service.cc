@@ -45,7 +45,8 @@ class Service::State {
         waiting_writers(store, host),
         held_probes(store, host, repair),
         mender(options, store, peers),
-        rejoin(options, store, peers, repair),
+        filler(options, store, host, peers),
+        rejoin(options, store, peers, repair, filler),
         doubts(store, peers, cluster),
         learner(options, store, host, cluster, repair, rejoin, doubts),
         left_out(store, host, peers, doubts),
@@ -55,7 +56,7 @@ class Service::State {
         health(options.self, store, host, peers, repair, mender),
         placer(options, store, host, cluster,
                {peers, repair, held_probes, rejoin, learner, left_out, abandonment, anti_entropy}),
-        readers(store, host) {
+        readers(store, host, std::bind_front(&Filler::request_for_reader, &filler)) {
     for (const auto& [id, replica] : store.replicas()) anti_entropy.on_new_placement(id);
   }
 
@@ -137,9 +138,10 @@ class Service::State {
     if (cast.needs_repair || (cast.lacks_read_rounds && !anti_entropy.is_fed(*replica)))
       repair.request(*replica);
     if (!cast.reply) return;
-    if (const auto* told = std::get_if<Appended>(&*cast.reply);
-        told != nullptr && (told->refused || told->full))
-      waiting_writers.add(request.stream, *told, respond);
+    if (const auto* told = std::get_if<Appended>(&*cast.reply)) {
+      if (told->refused || told->full) waiting_writers.add(request.stream, *told, respond);
+      if (told->lacks_bytes) filler.request(*replica);
+    }
     Reply reply{request.stream, replica->votes.incarnations, std::move(*cast.reply)};
     store.when_saved(*replica, [this, respond, reply = std::move(reply), asked = host.now()]() mutable {
       if (auto* appended = std::get_if<Appended>(&reply.body))
@@ -211,6 +213,7 @@ class Service::State {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
+    filler.on_copy(from, *replica, copy);
     learner.take_copy(from, *replica, copy);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
@@ -231,6 +234,7 @@ class Service::State {
     doubts.tick();
     waiting_writers.tick();
     mender.tick(host.now());
+    filler.tick();
     scrubber.tick(host.now());
     reclaimer.step();
   }
@@ -266,6 +270,7 @@ class Service::State {
   WaitingWriters waiting_writers;
   HeldProbes held_probes;
   Mender mender;
+  Filler filler;
   Rejoin rejoin;
   ClusterInfo cluster;
   Doubts doubts;

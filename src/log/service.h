@@ -43,6 +43,9 @@ class Host {
   /// The same for a model that a batch names (rounds/named_model.h). Without it, the replica takes the batch
   /// only as another's copy. The node must keep, or else fetch, each of `StreamView::named_models`.
   virtual bool has_named_model(StreamId /*stream*/, const std::string& /*id*/) const { return true; }
+  /// Whether the stream's writers may send thin entries, for whose bytes a replica has only their word. Its
+  /// batches must name no models.
+  virtual bool takes_thin_entries(StreamId /*stream*/) const { return false; }
   /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so
   /// it names the stream even if no copy of the catalog does.
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }

@@ -20,12 +20,22 @@ Mark Mark::after(const Entry& entry) const {
                                        extent.rounds,      extent.shot_length, extent.sealed,
                                        entry.closes};
   const uint64_t seed = checksum({reinterpret_cast<const uint8_t*>(header.data()), sizeof(header)}, hash);
+  if (entry.omitted) return {index + 1, entry.omitted->link ^ checksum({}, seed + entry.omitted->bytes)};
   return {index + 1, checksum(entry.batch.defects.view(), seed)};
+}
+
+Entry without_bytes(const Entry& whole, const Mark& before, const Mark& after) {
+  Entry thin{{whole.batch.extent}, whole.closes, Omitted{static_cast<uint32_t>(whole.batch.defects.size())}};
+  thin.omitted->link = before.after(thin).hash ^ after.hash;
+  return thin;
 }
 
 bool Checkpoint::is_followed_by(const Entry& entry) const {
   const Extent& extent = entry.batch.extent;
   if (closed || extent.first != position() || entry.batch.defects.size() > kMaxBatchBytes) return false;
+  if (entry.omitted &&
+      (entry.omitted->bytes > kMaxBatchBytes || entry.batch.defects.size() != 0 || extent.rounds == 0))
+    return false;
   if (entry.closes) return extent == Extent{position()} && !in_mid_shot();
 
   if (extent.rounds == 0)

@@ -74,14 +74,25 @@ struct Epoch {
   bool same_owner(const Epoch& other) const { return generation == other.generation && owner == other.owner; }
 };
 
+/// What a *thin* entry has in place of its batch's bytes. Invariant: a thin entry is committed.
+struct Omitted {
+  uint32_t bytes = 0;  ///< Their number.
+  /// Gives the mark after the entry from the one before it, so damage to the entry shows as in any other.
+  uint64_t link = 0;
+  SG_FIELDS(bytes, link)
+  bool operator==(const Omitted&) const = default;
+};
+
 struct Entry {
   RoundBatch batch;
   /// Ends the stream. The batch is empty, and readers never see it.
   bool closes = false;
-  SG_FIELDS(batch, closes)
+  std::optional<Omitted> omitted;  ///< If it is set, `batch.defects` is empty.
+  SG_FIELDS(batch, closes, omitted)
   bool operator==(const Entry&) const = default;
 
-  size_t cost() const { return batch.defects.size() + kEntryOverhead; }
+  /// A thin entry costs as much as the whole one, since its bytes may follow.
+  size_t cost() const { return (omitted ? omitted->bytes : batch.defects.size()) + kEntryOverhead; }
 };
 
 /// Names a prefix of a log by its length and running hash. Equal marks mean equal entries.
@@ -93,6 +104,9 @@ struct Mark {
 
   Mark after(const Entry& entry) const;
 };
+
+/// The thin entry that leads from one mark to the other, as `whole` does.
+Entry without_bytes(const Entry& whole, const Mark& before, const Mark& after);
 
 /// All that is needed to continue a log from a mark, without the entries before it.
 struct Checkpoint {

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// A replica that owes an answer for this long gets nothing but probes. Nodes wait longer for a writer.
 constexpr Duration kResponseTimeout = 200ms;
 constexpr Duration kLaggardProbeInterval = 30ms;
+/// A new writer's majority may need a replica that was no holder, and lacks only the last few marks.
+constexpr Duration kOpeningProbeInterval = 4ms;
 /// Once all is committed, a replica that ignores so many probes is left to its peers.
 constexpr uint32_t kMostIdleProbes = 4;
 constexpr Duration kKeepAliveInterval = 1s;
@@ -31,6 +33,9 @@ constexpr Duration kLongestStretch = 1s;
 /// A commit waits so long for an append to carry it, if the last came within this time. It must be less than
 /// the time after which a replica with a tail begins to ask its peers.
 constexpr Duration kCommitWait = 100ms;
+/// Thin entries wait so long, to travel together. They go sooner if the writer might forget them.
+constexpr Duration kMarksWait = 50ms;
+constexpr size_t kMostBytesOfWaitingMarks = kRetainBytes / 4;
 /// A writer that has this much more than a replica's allowance waiting is being refused.
 constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
@@ -49,7 +54,7 @@ Checkpoint end_of(const Promise& promise) {
 }  // namespace
 
 Writer::Writer(ProposerOptions options, Time now, std::function<void(const Committed&)> on_commit)
-    : Proposer(std::move(options)), on_commit_(std::move(on_commit)) {
+    : Proposer(std::move(options)), on_commit_(std::move(on_commit)), holders_(stream()) {
   campaign(now);
 }
 
@@ -80,6 +85,7 @@ std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
                    fmt::format("unacknowledged bytes of a stream ({})", kMostUnacknowledgedBytes), 5};
   }
   push(std::move(entry));
+  slots_.back().offered_at = now;
   if (campaigning()) return std::nullopt;
   feed_all(now);
   check_refusals();
@@ -177,6 +183,8 @@ void Writer::recover(Time now) {
   commit_to(best->committed.mark.index, now);
 
   established_ = false;
+  holders_.widen(base_);
+  marks_until_ = commit_;
   followers_.clear();
   for (const NodeId node : placement().members()) {
     // A replica isn't sent the tail that it has just shown. One that has yet to answer is asked first.
@@ -217,11 +225,16 @@ void Writer::feed_all(Time now) {
   for (Follower& follower : followers_) feed(follower, now);
   last_heard_by_all_ = now;
   wake_at(now + kResponseTimeout);
+  cover_late_holders(now);
+}
+
+Index Writer::share_of(const Follower& follower) const {
+  return holders_.has(follower.node) || contains(readers_, follower.node) ? end_.mark.index : marks_until_;
 }
 
 void Writer::feed(Follower& follower, Time now) {
   if (!follower.paused) {
-    if (follower.held && follower.sent == end_.mark.index) return;
+    if (follower.held && follower.sent >= share_of(follower)) return;
     follower.sent = std::max(follower.sent, oldest());
     // A replica that hasn't yet moved to this epoch is told even if there is nothing to send.
     for (bool must_send = !follower.held; true; must_send = false) {
@@ -242,7 +255,8 @@ Index Writer::end_of_next_append(const Follower& follower) const {
     return index >= std::max(commit_, base_) && lacks_room_for(follower, index) &&
            slots_[index - oldest()].entry.batch.extent.rounds != 0;
   };
-  while (to < end_.mark.index && cost_before(to) < limit && !would_refuse(to)) ++to;
+  const Index share = share_of(follower);
+  while (to < share && cost_before(to) < limit && !would_refuse(to)) ++to;
   return to;
 }
 
@@ -262,26 +276,67 @@ void Writer::send_append(Follower& follower, Index from, Index to) const {
   Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest(), mark_at(to).hash};
   if (!follower.held) append.resumption = resumption_;
   append.entries.reserve(to - from);
-  for (Index index = from; index < to; ++index) append.entries.push_back(slots_[index - oldest()].entry);
+  const Index thin_until = is_thin() && !contains(readers_, follower.node) ? commit_ : 0;
+  for (Index index = from; index < to; ++index) {
+    const Slot& slot = slots_[index - oldest()];
+    const RoundBatch& batch = slot.entry.batch;
+    const bool omits =
+        index < thin_until && batch.extent.rounds != 0 && batch.defects.size() > sizeof(Omitted);
+    append.entries.push_back(omits ? without_bytes(slot.entry, slot.before, mark_at(index + 1)) : slot.entry);
+  }
   send(follower.node, std::move(append));
 }
 
 void Writer::send_commit(Follower& follower) const {
   follower.lacks_commit = false;
-  send(follower.node, Commit{mark_at(commit_)});
+  send(follower.node, Commit{mark_at(commit_), holds_up_move()});
 }
 
-void Writer::send_waiting_commits() {
+bool Writer::holds_up_move() const {
+  const std::vector<NodeId>& heirs = placement().moving_to;
+  return !heirs.empty() && !is_majority(heirs, [&](NodeId node) { return follower_of(node).is_filled; });
+}
+
+void Writer::send_waiting_commits(Time now) {
   commits_due_ = Time::max();
   if (campaigning() || superseded()) return;  // A commit speaks for a quorum of the present placement.
+  release_marks(now);
   for (Follower& follower : followers_) {
     if (follower.lacks_commit) send_commit(follower);
   }
 }
 
-void Writer::share_commits(const std::vector<NodeId>& readers) {
-  readers_ = readers;
-  send_waiting_commits();
+void Writer::share_commits(const std::vector<NodeId>& readers, Time now) {
+  if (std::exchange(readers_, readers) != readers) holders_.choose_again_soon();
+  send_waiting_commits(now);
+}
+
+void Writer::release_marks(Time now) {
+  marks_until_ = commit_;
+  marks_released_at_ = now;
+  if (!is_thin()) return;
+  for (Follower& follower : followers_) {
+    if (follower.sent < share_of(follower)) feed(follower, now);
+  }
+}
+
+void Writer::choose_holders(Time now) {
+  if (!holders_.is_choice_due(commit_, now)) return;
+  std::vector<NodeId> candidates;
+  for (const Follower& follower : followers_) {
+    const bool is_prompt = follower.held && !follower.paused && !follower.is_full;
+    if (holders_.is_everyone() ? follower.held >= commit_ : is_prompt) candidates.push_back(follower.node);
+  }
+  holders_.choose(std::move(candidates), followers_.size(), readers_, now);
+  release_marks(now);
+}
+
+void Writer::cover_late_holders(Time now) {
+  if (holders_.is_everyone() || commit_ == end_.mark.index) return;
+  const Time due = slots_[commit_ - oldest()].offered_at + holders_.patience();
+  if (now < due) return wake_at(due);
+  holders_.widen(end_.mark.index);
+  release_marks(now);
 }
 
 void Writer::send_sign_of_life(Follower& follower, Index at) const {
@@ -310,6 +365,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     follower.allowance += (cost_before(held) - cost_before(follower.held.value_or(held))) / kTakenPerRefused;
     follower.held = held;
   }
+  follower.is_filled |= appended.counts && !appended.lacks_bytes;
   if (appended.pass == follower.pass) {
     follower.unanswered_probes = 0;
     // If going back didn't help, going back again at once might spin.
@@ -326,7 +382,8 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     if (appended.refused || (appended.full && follower.allowance >= kWindowBytes)) follower.allowance = 1;
     follower.sent = std::max(follower.sent, held);
     if (follower.paused) {
-      expect_answer(follower, now + kLaggardProbeInterval);
+      expect_answer(follower,
+                    now + (sends_thin_ && !established_ ? kOpeningProbeInterval : kLaggardProbeInterval));
     } else {
       if (follower.held != follower.sent) expect_answer(follower, now + kResponseTimeout);
       feed(follower, now);
@@ -364,7 +421,15 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     lately_committed_ +=
         static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
     const uint64_t shot = acknowledged_.shot;
+    if (commit_ < *reached) holders_.note_commit_time(now - slots_[commit_ - oldest()].offered_at);
     commit_to(*reached, now);
+    if (is_thin()) {
+      choose_holders(now);
+      if (!may_wait || now - marks_released_at_ >= kMarksWait ||
+          cost_before(commit_) - cost_before(marks_until_) > kMostBytesOfWaitingMarks)
+        release_marks(now);
+      cover_late_holders(now);
+    }
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.
       if (follower.paused) continue;
@@ -471,8 +536,9 @@ std::optional<Refused> Writer::lack_of_room(Time now) {
 }
 
 void Writer::on_deadline(Time now) {
-  if (now >= commits_due_) send_waiting_commits();
+  if (now >= commits_due_) send_waiting_commits(now);
   wake_at(commits_due_);
+  cover_late_holders(now);
   forget_old_entries(now);
   for (Follower& follower : followers_) {
     SG_CHECK(!follower.is_full || follower.refusal);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "log/holders.h"
 #include "log/proposer.h"
 
 namespace seamgrid::roundlog {
@@ -65,7 +66,10 @@ class Writer final : public Proposer {
   void stay_in_touch() { stays_in_touch_ = true; }
   /// Tells every replica the commit point. From now on only the `readers`, which decode the stream, are told
   /// each at once. The others may wait a little for the next append. With no readers, none waits.
-  void share_commits(const std::vector<NodeId>& readers);
+  void share_commits(const std::vector<NodeId>& readers, Time now);
+  /// From now on only a majority and the readers get each batch's bytes. The other replicas get thin entries,
+  /// so their nodes must take those.
+  void send_thin_entries() { sends_thin_ = true; }
   /// Seals, and ends the stream.
   void close(Time now);
 
@@ -75,6 +79,7 @@ class Writer final : public Proposer {
     Entry entry;
     Mark before;
     uint64_t cost_before = 0;
+    Time offered_at;
     Time committed_at;
   };
   /// What the writer knows of one replica, in this epoch.
@@ -95,6 +100,7 @@ class Writer final : public Proposer {
     bool is_full = false;            ///< Until it has room, it is sent only what it can't refuse.
     std::optional<Refused> refusal;  ///< Its last. Invariant: set if `is_full`.
     Time due = Time::max();          ///< Of the next probe.
+    bool is_filled = false;          ///< In a move, it has had the recovered log with all its bytes.
   };
 
   decltype(Request::body) bid() const override { return Prepare{epoch(), is_opening()}; }
@@ -116,10 +122,16 @@ class Writer final : public Proposer {
   void feed(Follower& follower, Time now);
   void send_append(Follower& follower, Index from, Index to) const;
   void send_commit(Follower& follower) const;
-  void send_waiting_commits();
+  void send_waiting_commits(Time now);
   void send_sign_of_life(Follower& follower, Index at) const;
   /// `unqueued` is how long the last answer would have taken on empty links.
   void advance_commit(Duration unqueued, Time now);
+  /// After a commit.
+  void choose_holders(Time now);
+  /// Has every replica get the uncommitted entries, if the holders take too long with them.
+  void cover_late_holders(Time now);
+  /// Lets the replicas that aren't holders have all that is committed.
+  void release_marks(Time now);
   void forget_old_entries(Time now);
   void commit_to(Index index, Time now);
   /// Whether the replica has said that it has no room for this entry, which may be the next to come.
@@ -131,6 +143,10 @@ class Writer final : public Proposer {
   void expect_answer(Follower& follower, Time due);
 
   bool settled() const { return !campaigning() && established_ && commit_ == end_.mark.index; }
+  bool is_thin() const { return sends_thin_ && placement().moving_to.empty(); }
+  /// How much of the log the replica should have been sent.
+  Index share_of(const Follower& follower) const;
+  bool holds_up_move() const;
   Index oldest() const { return end_.mark.index - slots_.size(); }
   Mark mark_at(Index index) const;
   /// For an entry that is forgotten, that of the oldest.
@@ -167,6 +183,10 @@ class Writer final : public Proposer {
   Time last_commit_;
   std::vector<NodeId> readers_;     ///< See `share_commits`.
   Time commits_due_ = Time::max();  ///< For the replicas that no append has told by then.
+  bool sends_thin_ = false;
+  Holders holders_;
+  Index marks_until_ = 0;  ///< The other replicas are sent so many entries. Invariant: at most `commit_`.
+  Time marks_released_at_;
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.
 };

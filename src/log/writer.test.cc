@@ -97,12 +97,12 @@ TEST_F(WriterTest, ACommitRidesOnTheNextAppendExceptToReaders) {
     world.run_for(40ms);
     return std::vector{view(0).committed.round, view(1).committed.round, view(2).committed.round};
   };
-  producer->writer.share_commits({0});
+  producer->writer.share_commits({0}, world.now());
   ASSERT_TRUE(append(1));
   EXPECT_EQ(committed(), (std::vector<Round>{1, 0, 0}));
   ASSERT_TRUE(append(1));
   EXPECT_EQ(committed(), (std::vector<Round>{2, 1, 1}));
-  producer->writer.share_commits({1});
+  producer->writer.share_commits({1}, world.now());
   world.run_for(3ms);
   EXPECT_EQ(view(1).committed.round, 2U);
   ASSERT_TRUE(append(1));

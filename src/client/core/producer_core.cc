@@ -31,7 +31,7 @@ bool ProducerCore::may_commit(const roundlog::Mark& mark) const {
 void ProducerCore::share_commits(const std::vector<NodeId>& readers) {
   // Another stream may outlast this client, and its next consumer shouldn't wait for the nodes to find the
   // end.
-  if (record_.job_run != 0 || record_.temporary) writer_.share_commits(readers);
+  if (record_.job_run != 0 || record_.temporary) writer_.share_commits(readers, core_.loop().now());
 }
 
 void ProducerCore::tell_of_change() {

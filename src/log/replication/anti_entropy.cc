@@ -167,7 +167,8 @@ void AntiEntropy::on_request(const Request& request, std::optional<ClientId> cli
     watch.cursor_writer = {now, now};
   }
   if (std::holds_alternative<SaveCursor>(request.body)) watch.cursor_saved = now;
-  watch.log_settled |= std::holds_alternative<Commit>(request.body);
+  if (const auto* const commit = std::get_if<Commit>(&request.body))
+    watch.log_settled |= !commit->holds_up_move;
   watch.cursor_settled |= std::holds_alternative<Release>(request.body);
 }
 

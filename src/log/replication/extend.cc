@@ -63,6 +63,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   const Index tail_from = std::clamp(commit, std::min(replica.commit(), shared.index), shared.index);
   size_t tail_bytes = replica.cost_from(tail_from) - replica.cost_from(shared.index);
   for (Index index = shared.index; index < limit; ++index) {
+    if (index >= commit && entry_at(index).omitted) return Extended::kInvalid;
     if (index >= commit) tail_bytes += entry_at(index).cost();
     if (!checkpoint.is_followed_by(entry_at(index)) || tail_bytes > kMostTailBytes) return Extended::kInvalid;
     if (index < vouched && entry_at(index).batch.extent.rounds != 0) vouched_bytes += entry_at(index).cost();

@@ -101,6 +101,14 @@ void Peers::tick() {
 
 /// A peer's count grows only once it has compared it with its memory. Or an old disk that ran for long enough
 /// out of its hearing would look new.
+std::vector<NodeId> Peers::silent() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (!is_lively(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 void Peers::advance_stamp(Time now) {
   Journal& journal = store_.journal();
   const bool is_quiet = store_.last_vote_frame() < stamp_frame_;

@@ -54,6 +54,8 @@ class Peers {
     return node == options_.self || detector_.is_lively(node, host_.now());
   }
   bool is_absent(NodeId node) const { return detector_.is_absent(node, host_.now()); }
+  /// The peers that aren't lively.
+  std::vector<NodeId> silent() const;
   /// How much longer than on idle links a question and its answer take. A silence adds nothing. Every timeout
   /// that sends rounds again must grow with it, or full links stay full.
   Duration queueing(NodeId node) const;

@@ -1,6 +1,7 @@
 #include "log/replication/rejoin.h"
 
 #include "base/hash.h"
+#include "base/log.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -165,6 +166,27 @@ NodeId Rejoin::spread(const Replica& replica, const Attempt& attempt, NodeId bes
   return nodes.empty() ? best : nodes[checksum({}, replica.id + attempt.nonce) % nodes.size()];
 }
 
+bool Rejoin::gather_bytes(Replica& replica, Attempt& attempt) {
+  if (!replica.lacks_bytes()) return true;
+  const std::vector<NodeId> lackers = filler_.lackers(replica);
+  attempt.is_at_odds = tally(replica, attempt).answered == replica.votes.placement.replicas.size() &&
+                       std::ranges::all_of(attempt.responses,
+                                           [&](const auto& given) { return contains(lackers, given.first); });
+  attempt.is_copying = lackers.empty() && has_enough_voters(replica, attempt);
+  if (attempt.is_at_odds && attempt.accepts_losses) {
+    // The log keeps its end, so no second history begins. Its cursor is found to be lost, if it needs these.
+    const Round lost_until = replica.slot(replica.first_thin()).extent.end().round;
+    if (!std::exchange(attempt.gave_up_rounds, true)) {
+      log_warning("no node has some rounds of stream {} before {}", replica.id, lost_until);
+      store_.keep_copy();
+    }
+    store_.make_room(replica, lost_until);
+    if (!replica.lacks_bytes()) return true;
+  }
+  filler_.request(replica, attempt.former_holders);
+  return false;
+}
+
 void Rejoin::advance(Replica& replica) {
   const auto found = attempts_.find(replica.id);
   if (found == attempts_.end()) return;
@@ -223,6 +245,7 @@ void Rejoin::advance(Replica& replica) {
   const bool by_voters = has_enough_voters(replica, attempt);
   attempt.is_copying = best != nullptr && by_voters;
   if (best != nullptr) return repair_.request(replica, by_voters ? spread(replica, attempt, source) : source);
+  if (!gather_bytes(replica, attempt)) return;
   // Only answers from after a release can show that its cursor is lost, and it may have come with the copy.
   const Progress read = std::max(votes.cursor.cursor.progress, attempt.released);
   if (read < votes.released ||
@@ -238,7 +261,7 @@ void Rejoin::advance(Replica& replica) {
   attempt.is_at_odds = has_lost_cursor(replica, attempt) || is_past_end();
   if (attempt.is_at_odds && !attempt.accepts_losses) return;
   const bool lacks_unread = attempt.is_at_odds && read.first_needed < replica.start().position().round;
-  if (lacks_unread && has_fuller_peer(replica, attempt, read.first_needed)) {
+  if (lacks_unread && !attempt.gave_up_rounds && has_fuller_peer(replica, attempt, read.first_needed)) {
     discard(replica, attempt);
     return advance(replica);
   }

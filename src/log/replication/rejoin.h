@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/replication/filler.h"
 #include "log/replication/repair.h"
 
 namespace seamgrid::roundlog {
@@ -15,8 +16,8 @@ bool outlasts(const Summary& one, const Summary& other);
 /// stop voting. Only an operator overrides either.
 class Rejoin {
  public:
-  Rejoin(const ServiceOptions& options, Store& store, Peers& peers, Repair& repair)
-      : options_(options), store_(store), peers_(peers), repair_(repair) {}
+  Rejoin(const ServiceOptions& options, Store& store, Peers& peers, Repair& repair, Filler& filler)
+      : options_(options), store_(store), peers_(peers), repair_(repair), filler_(filler) {}
 
   /// Starts afresh, if the replica is a member of its placement and doesn't vote.
   void begin(Replica& replica);
@@ -94,6 +95,7 @@ class Rejoin {
     bool is_at_odds =
         false;            ///< The answers suffice, but the log and the cursor don't fit them or each other.
     bool forked = false;  ///< The replica is whole, and so is another that contradicts it.
+    bool gave_up_rounds = false;  ///< Since no disk had some thin entry's bytes.
   };
 
   /// What the replicas that answered amount to, this one included.
@@ -116,6 +118,8 @@ class Rejoin {
   /// Whether the other replicas seem to have a quorum of voters, even if one more fails.
   bool can_be_spared(const Replica& replica) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
+  /// False while it lacks the bytes of a thin entry. It may have had any of them, and have lost them.
+  bool gather_bytes(Replica& replica, Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
   /// Whether no better evidence can be had, as after a power loss everywhere, and a majority says so itself.
   static bool has_heard_all_it_can(const Replica& replica, const Tally& found);
@@ -152,6 +156,7 @@ class Rejoin {
   Store& store_;
   Peers& peers_;
   Repair& repair_;
+  Filler& filler_;
   std::map<StreamId, Attempt> attempts_;
   std::set<StreamId> on_disks_word_;  ///< Voters that didn't have enough other voters to go by.
   std::set<NodeId> also_rejoining_;   ///< Have answered without a vote, since there was last no attempt.

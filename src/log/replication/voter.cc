@@ -59,6 +59,7 @@ struct Voter {
     if (prepare.is_opening) votes.opened_under = votes.resumption.value_or(0);
     Promise reply{prepare.epoch, votes.accepted, replica.checkpoint_at(replica.commit())};
     for (Index index = replica.commit(); index < replica.end(); ++index) {
+      SG_CHECK(!replica.slot(index).omitted);
       reply.tail.push_back(replica.slot(index).entry());
     }
     reply.end_hash = replica.mark_at(replica.end()).hash;
@@ -67,6 +68,7 @@ struct Voter {
   }
 
   bool has_model_of(const Entry& entry) const {
+    if (entry.omitted) return true;
     const std::optional<NamedModel> named = named_model(entry.batch);
     return !named || host.has_named_model(replica.id, named->id);
   }
@@ -80,6 +82,8 @@ struct Voter {
 
   Vote operator()(const Append& append) const {
     Votes& votes = replica.votes;
+    const auto is_thin = [](const Entry& entry) { return entry.omitted.has_value(); };
+    if (std::ranges::any_of(append.entries, is_thin) && !host.takes_thin_entries(replica.id)) return {};
     if (auto denial = promise(votes.promised, votes.accepted, append.epoch)) return *denial;
     // A slow disk can't refuse what is committed, so it plays deaf and is repaired later.
     if (store.backlogged() && std::max(append.base, append.commit) > replica.end()) return {};
@@ -125,6 +129,7 @@ struct Voter {
     reply.held = reply.counts ? replica.end() : replica.commit();
     reply.held_hash = replica.mark_at(reply.held).hash;
     reply.missing = extended == Extended::kGap || !reply.counts;
+    reply.lacks_bytes = !votes.placement.moving_to.empty() && replica.lacks_bytes();
     if (replica.holds(replica.early_commit)) store.commit(replica, replica.early_commit.index);
     if (!reply.missing && !reply.refused) reply.full = lack_of_room(store, host, replica.id);
     if (reply.full) reply.full->first_round = replica.checkpoint_at(replica.end()).position().round;

@@ -47,6 +47,7 @@ class Node final : public Host {
   bool has_named_model(StreamId /*stream*/, const std::string& id) const override {
     return named_models.contains(id);
   }
+  bool takes_thin_entries(StreamId /*stream*/) const override { return takes_thin; }
   uint64_t journal_room() const override { return disk_room; }
   Time last_delivery(ClientId /*client*/) const override { return other_traffic(); }
   bool turns_clients_away() const override { return is_shut; }
@@ -64,6 +65,7 @@ class Node final : public Host {
   uint64_t link_bytes_per_s = 0;  ///< To each peer, in order. 0 for no limit.
   uint64_t bytes_to_peers = 0;    ///< Counted only under that limit.
   bool lacks_models = false;
+  bool takes_thin = true;
   std::set<std::string> named_models;
   bool is_shut = false;       ///< To clients, whom the test must cut off too.
   bool reads = true;          ///< Now and then, every stream that it has.

@@ -218,7 +218,7 @@ void Faults::damage_batch(NodeId id) {
   const auto& [stream, replica] = *std::next(here.replicas.begin(), world_.below(here.replicas.size()));
   if (replica.first() == replica.commit()) return;
   const Index index = replica.first() + world_.below(replica.commit() - replica.first());
-  if (!damaged_batches_.emplace(stream, index).second) return;
+  if (replica.slot(index).omitted || !damaged_batches_.emplace(stream, index).second) return;
 
   // A move may drop any one copy, so only a stream that is on every node can spare all the others.
   const bool spares_one = replica.votes.placement.replicas.size() == cluster_.nodes.size();

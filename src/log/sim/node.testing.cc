@@ -11,7 +11,9 @@ template <class Message>
 void garble(World& world, Message& message) {
   const auto garble_one = [&](std::vector<Entry>& entries) {
     if (entries.empty() || !world.chance(world.mishap)) return;
-    Blob& payload = entries[world.below(entries.size())].batch.defects;
+    Entry& entry = entries[world.below(entries.size())];
+    if (entry.omitted) entry.omitted->bytes ^= 1U << world.below(32);
+    Blob& payload = entry.batch.defects;
     if (payload.size() == 0) return;
     world.count("bit flipped on a link");
     payload = with_flipped_bit(world, payload);
@@ -207,7 +209,10 @@ bool Node::has_read_all(StreamId stream) const {
 
 void Node::receive(Endpoint client, Request request) {
   if (const auto* append = std::get_if<Append>(&request.body)) {
-    for (const Entry& entry : append->entries) bytes_received += entry.batch.defects.size();
+    for (const Entry& entry : append->entries) {
+      bytes_received += entry.batch.defects.size();
+      if (entry.omitted) world_.count("thin entry");
+    }
   }
   if (std::holds_alternative<SaveCursor>(request.body)) world_.count("cursor sent");
   if (const auto* append = std::get_if<Append>(&request.body);

@@ -124,13 +124,15 @@ class Simulation {
       require(!producer.writer.found_loss(), "a producer is told of a loss that never was");
       if (producer.paused_until > world_.now()) continue;
       producer.shot_length = load.shot_length;
+      if (options_.sends_thin) producer.writer.send_thin_entries();
       const bool interrupted = producer.writer.state() == Writer::State::kInterrupted;
       if (interrupted) world_.count("writer interrupted");
       if (interrupted || world_.chance(0.002)) producer.seal();
       if (world_.chance(0.00005)) producer.close();
       if (producer.writer.state() != Writer::State::kOpen || !world_.chance(load.offer_chance)) continue;
       if (options_.commits_wait && world_.chance(0.1))
-        producer.writer.share_commits({static_cast<NodeId>(world_.below(cluster_.nodes.size()))});
+        producer.writer.share_commits({static_cast<NodeId>(world_.below(cluster_.nodes.size()))},
+                                      world_.now());
       const uint32_t rounds = 1 + world_.below(load.most_rounds);
       if (producer.offer(rounds, world_.below(world_.chance(0.05) ? 6000 : 300)))
         world_.count("offer refused");

@@ -17,6 +17,7 @@ struct SimulationOptions {
   bool trace = false;
   bool commits_wait = false;  ///< See `Writer::share_commits`.
   Rollbacks rollbacks = Rollbacks::kNone;
+  bool sends_thin = false;    ///< See `Writer::send_thin_entries`.
   bool checks_disks = false;  ///< See `require_bytes_on_majority`.
 };
 

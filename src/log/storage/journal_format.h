@@ -24,7 +24,8 @@ struct EntryRecord {
   Extent extent;
   bool closes = false;
   uint32_t payload_size = 0;
-  SG_FIELDS(stream, mark, uncommitted, extent, closes, payload_size)
+  std::optional<Omitted> omitted;
+  SG_FIELDS(stream, mark, uncommitted, extent, closes, payload_size, omitted)
 };
 
 /// Replaces the stream's last, and drops its entries outside `start` to `end`.

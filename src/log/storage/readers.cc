@@ -18,6 +18,10 @@ std::optional<RoundBatch> Readers::read(Replica& replica, ReadPoint& point) {
   if (index >= (point.reads_ahead ? replica.end() : replica.commit()) || replica.slot(index).closes)
     return std::nullopt;
   const Slot& slot = replica.slot(index);
+  if (slot.omitted) {
+    want_bytes_(replica, index);
+    return std::nullopt;
+  }
   if (slot.payload) {
     point.next = Mark{index + 1, slot.hash};
     if (index >= replica.commit()) point.unconfirmed = point.next;

@@ -20,14 +20,18 @@ struct Pieces {
   std::map<Index, Piece> slots;
 
   void add(const EntryRecord& entry, Location location) {
-    if (const auto same = slots.find(entry.mark.index - 1); location.size == 0 && same != slots.end() &&
-                                                            same->second.slot.hash == entry.mark.hash &&
-                                                            same->second.slot.location.size != 0)
+    if (const auto same = slots.find(entry.mark.index - 1);
+        location.size == 0 && !entry.omitted && same != slots.end() &&
+        same->second.slot.hash == entry.mark.hash && same->second.slot.location.size != 0)
       location = same->second.slot.location;  // It was left behind, and no state may have said so yet.
     const Index commit = entry.mark.index - std::min(entry.uncommitted, entry.mark.index);
-    slots[entry.mark.index - 1] = {
-        {.extent = entry.extent, .closes = entry.closes, .hash = entry.mark.hash, .location = location},
-        commit};
+    slots[entry.mark.index - 1] = {{.extent = entry.extent,
+                                    .closes = entry.closes,
+                                    .hash = entry.mark.hash,
+                                    .location = location,
+                                    .payload = entry.omitted ? std::optional(Blob()) : std::nullopt,
+                                    .omitted = entry.omitted},
+                                   commit};
     if (!state) return;
     if (entry.mark.index > state->end.index) state->end = entry.mark;
     state->commit = std::max(state->commit, commit);
@@ -176,7 +180,9 @@ class Replayer {
     replica.state_segment = pieces.state_segment;
     for (const auto& [index, location] : state.left_behind) {
       const auto piece = pieces.slots.find(index);
-      if (piece == pieces.slots.end() || !std::ranges::binary_search(numbers_, location.segment)) continue;
+      if (piece == pieces.slots.end() || piece->second.slot.omitted ||
+          !std::ranges::binary_search(numbers_, location.segment))
+        continue;
       if (Location& found = piece->second.slot.location; found.size == 0 || found == location)
         replica.left_behind[index] = found = location;
     }
@@ -212,7 +218,7 @@ class Replayer {
       const auto before = index > from ? slots.find(index - 1) : slots.end();
       const bool follows =
           before != slots.end() && Mark{index, before->second.slot.hash}.after(slot.entry()) == mark;
-      if (follows) slot.payload.reset();
+      if (follows && !slot.omitted) slot.payload.reset();
       if (index < commit) found[index] = std::move(slot);
       if (!follows) commit = 0;
     }
@@ -226,7 +232,7 @@ class Replayer {
     const bool is_certain = committed && last_gap_ == 0;
     if (is_certain && !damaged_.contains(slot.location.segment)) return true;
     Blob payload = disk_.read_now(slot.location);
-    if (replica.is_payload(index, payload)) {
+    if (replica.mark_at(index).after({{slot.extent, payload}, slot.closes, slot.omitted}).hash == slot.hash) {
       if (!committed) slot.payload = std::move(payload);
       return true;
     }

@@ -84,6 +84,16 @@ bool Replica::is_payload(Index index, const Blob& bytes) const {
   return mark_at(index).after({{held.extent, bytes}, held.closes}).hash == held.hash;
 }
 
+Index Replica::first_thin(Index from) const {
+  const auto search_from = [&](Index index) {
+    while (index < commit() && !slot(index).omitted) ++index;
+    return index;
+  };
+  whole_until_ = search_from(std::max(whole_until_, first()));
+  const Index found = search_from(std::max({from, whole_until_, index_of(votes.released.first_needed)}));
+  return found < commit() ? found : end();
+}
+
 Index Replica::index_of(Round round) const {
   const auto is_before = [&](const Slot& slot) {
     return slot.extent.first.round + slot.extent.rounds <= round;
@@ -135,7 +145,8 @@ void Replica::prefetch_for_append() const {
 }
 
 void Replica::push(Slot slot) {
-  slot.cost_through = cost_before_end_ += slot.location.size + kEntryOverhead;
+  cost_before_end_ += (slot.omitted ? slot.omitted->bytes : slot.location.size) + kEntryOverhead;
+  slot.cost_through = cost_before_end_;
   end_ = {{end() + 1, slot.hash}, slot.extent, slot.closes};
   slots_.push_back(std::move(slot));
 }
@@ -159,6 +170,7 @@ void Replica::truncate(Index new_end) {
   cost_before_end_ = cost_before(new_end);
   end_ = checkpoint_at(new_end);
   slots_.resize(new_end - first());
+  whole_until_ = std::min(whole_until_, new_end);
   unreadable.erase(unreadable.lower_bound(new_end), unreadable.end());
   if (new_end < commit()) committed_ = end_;
 }
@@ -182,6 +194,7 @@ void Replica::trim_before(Round needed) {
 
 void Replica::restart_at(const Checkpoint& start) {
   slots_.clear();
+  whole_until_ = 0;
   unreadable.clear();
   start_ = committed_ = end_ = start;
   cost_before_end_ = cost_before_start_;

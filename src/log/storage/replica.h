@@ -80,8 +80,9 @@ struct Slot {
   uint64_t frame = 0;         ///< The journal frame that holds it.
   /// Present at least while the entry is uncommitted or its frame is unsynced.
   std::optional<Blob> payload;
+  std::optional<Omitted> omitted;  ///< If it is set, the payload is empty, and always present.
 
-  Entry entry() const { return {{extent, *payload}, closes}; }
+  Entry entry() const { return {{extent, *payload}, closes, omitted}; }
 };
 
 /// A committed entry whose payload the disk didn't give back.
@@ -193,6 +194,9 @@ class Replica {
   Position first_whole_shot() const;
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;
+  /// The first thin entry from this one on that isn't released, or else `end`.
+  Index first_thin(Index from = 0) const;
+  bool lacks_bytes() const { return first_thin() != end(); }
   /// The first committed entry that ends after `round`, or else `commit`.
   Index index_of(Round round) const;
   /// The first committed mark with so many rounds before it, or else the empty log's.
@@ -231,6 +235,7 @@ class Replica {
   Checkpoint end_;
   uint64_t cost_before_start_ = 0;
   uint64_t cost_before_end_ = 0;
+  mutable Index whole_until_ = 0;  ///< No entry before this is thin. It only shortens `first_thin`.
 };
 
 }  // namespace seamgrid::roundlog

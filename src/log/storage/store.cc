@@ -147,11 +147,16 @@ void Store::append(Replica& replica, const Entry& entry, const Mark& mark, Index
                 .closes = entry.closes,
                 .hash = mark.hash,
                 .location = {.size = static_cast<uint32_t>(payload.size())},
-                .payload = payload});
+                .payload = payload,
+                .omitted = entry.omitted});
   replica.commit_to(commit);
   rewrite(replica, mark.index - 1, payload);
-  if (replica.note_model_of(entry.batch)) save_state(replica);
-  cache({replica.id, mark.index - 1, entry.cost()});
+  if (entry.omitted) {
+    SG_CHECK(replica.commit() == replica.end());
+  } else {
+    if (replica.note_model_of(entry.batch)) save_state(replica);
+    cache({replica.id, mark.index - 1, entry.cost()});
+  }
   held_bytes_ += entry.cost();
   rounds_saved_ += entry.batch.extent.rounds;
   bytes_saved_ += payload.size();
@@ -162,9 +167,10 @@ void Store::rewrite(Replica& replica, Index index, const Blob& payload) {
   Slot& slot = *replica.find(index);
   const Mark mark = replica.mark_at(index + 1);
   const Index uncommitted = mark.index - std::min(mark.index, replica.commit());
-  slot.location =
-      add(replica, EntryRecord{replica.id, mark, uncommitted, slot.extent, slot.closes, slot.location.size},
-          payload);
+  slot.location = add(
+      replica,
+      EntryRecord{replica.id, mark, uncommitted, slot.extent, slot.closes, slot.location.size, slot.omitted},
+      payload);
   slot.frame = replica.last_frame;
 }
 
@@ -243,7 +249,7 @@ void Store::take_stranded(Replica& replica) {
       if (slot.payload ? mark.after(slot.entry()).hash != slot.hash : std::prev(at)->second.hash != mark.hash)
         break;
       replica.push(slot);
-      replica.find(at->first)->payload.reset();
+      if (!slot.omitted) replica.find(at->first)->payload.reset();
     }
   });
   if (replica.end() == end) return;
@@ -362,7 +368,7 @@ Index Store::scrub(Replica& replica, Index from, std::function<void()> done) {
 }
 
 void Store::take_scrubbed(Replica& replica, Index index, Blob bytes) {
-  if (replica.is_payload(index, bytes)) return;
+  if (replica.slot(index).omitted || replica.is_payload(index, bytes)) return;
   if (replica.slot(index).payload) return replace_on_disk(replica, index);
   mark_unreadable(replica, index, std::move(bytes));
 }
@@ -400,6 +406,18 @@ void Store::mend(Replica& replica, Index index, const Blob& payload) {
   replace_on_disk(replica, index);
 }
 
+bool Store::fill(Replica& replica, Index index, const Blob& payload) {
+  Slot* const slot = replica.find(index);
+  if (slot == nullptr || !slot->omitted || !replica.is_payload(index, payload)) return false;
+  slot->omitted.reset();
+  slot->location.size = static_cast<uint32_t>(payload.size());
+  keep_in_memory(replica, index, payload);
+  rewrite(replica, index, payload);
+  bytes_saved_ += payload.size();
+  note_change(replica);
+  return true;
+}
+
 void Store::keep_in_memory(Replica& replica, Index index, Blob payload) {
   Slot& slot = *replica.find(index);
   slot.payload = std::move(payload);
@@ -434,7 +452,7 @@ void Store::flush() {
     cached_bytes_ -= oldest.cost;
     Replica* replica = find(oldest.stream);
     Slot* slot = replica != nullptr ? replica->find(oldest.index) : nullptr;
-    if (slot == nullptr || !slot->payload) continue;
+    if (slot == nullptr || !slot->payload || slot->omitted) continue;
     if (replica->cost_from(replica->first()) <= options_.cache_bytes / 2 / replicas_.size()) {
       cache(oldest);  // Or fast streams would push a slow one's window out before it was whole.
       spared++;

@@ -91,6 +91,8 @@ class Store {
   const std::optional<Rewritten>& unconfirmed() const { return unconfirmed_; }
   /// Asks the disk for that entry.
   void read_back(std::function<void()> done);
+  /// Gives a thin entry its bytes. False if there is no such entry, or they aren't its own.
+  bool fill(Replica& replica, Index index, const Blob& payload);
   /// The streams that have unreadable entries.
   const std::set<StreamId>& damaged();
   /// Writes an entry again, so that its old segment can go.
