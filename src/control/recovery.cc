@@ -89,7 +89,8 @@ std::vector<NodeId> voters_to_read(const ClusterStatus& status) {
   }
   std::ranges::stable_sort(voters, std::greater(), [&](NodeId id) {
     const EtcdReport& etcd = status.nodes.at(id).reply->etcd;
-    return std::tuple(!etcd.data_unusable, etcd.resumes_with != ResumesWith::kAllIntact, etcd.revision);
+    return std::tuple(!etcd.data_unusable, etcd.log_end, etcd.resumes_with != ResumesWith::kAllIntact,
+                      etcd.revision);
   });
   if (voters.size() < etcds_quorum(status)) voters.clear();
   return voters;
