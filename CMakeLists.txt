@@ -10,7 +10,7 @@ include(cmake/libraries.cmake)
 include(cmake/module.cmake)
 
 # In dependency order: a module uses only those before it.
-foreach(module base model circuit rounds decode runtime net system grid noise pool log catalog control protocol node client offline device sweep job sim bench cli)
+foreach(module base model circuit rounds decode stripes runtime net system grid noise pool log catalog control protocol node client offline device sweep job sim bench cli)
   add_subdirectory(src/${module})
 endforeach()
 # Only these know it. Jobs outlive upgrades, so src/job may never go by it.

@@ -1,0 +1,1 @@
+seamgrid_module(stripes USES sg_decode TEST_USES sg_rounds_testing)
