@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/credentials.h"
+#include "job/files/run_devices.h"
 #include "job/generator.h"
 #include "job/lead/policy.h"
 #include "job/range_workers.h"
@@ -13,6 +14,22 @@
 
 namespace seamgrid {
 namespace {
+
+class ClientAccess final : public StreamAccess {
+ public:
+  explicit ClientAccess(Client& client) : client_(client) {}
+
+  JobStream::Open opener(Wanted wanted) override {
+    return [this, wanted = std::move(wanted)](const auto& on_readable, const auto& on_acknowledged) {
+      const auto& [stream, model, timeout, waits, load] = wanted;
+      return client_.take_over(stream, model, on_readable, on_acknowledged, timeout, waits, load);
+    };
+  }
+  bool approach(const StreamRecord& stream, double load) override { return client_.approach(stream, load); }
+
+ private:
+  Client& client_;
+};
 
 /// It is never destroyed, since its process ends only by being killed.
 class LocalGeneratorMachine final : public GeneratorMachine {
@@ -94,7 +111,8 @@ class LocalGeneratorMachine final : public GeneratorMachine {
         machine_.files_.link(record_.tag, record_.devices.pieces.at(*piece), machine_.data_dir_ / "models");
     }
     std::shared_ptr<Share> make_share() override {
-      return machine_.make_dropped_aside<RunShare>(planned_, devices_, machine_.client_,
+      const auto device = [devices = devices_](uint32_t index) { return (*devices)[index]; };
+      return machine_.make_dropped_aside<RunShare>(planned_, device, machine_.access_,
                                                    machine_.shared_threads_);
     }
     void count(const RangeLease& lease) override {
@@ -123,6 +141,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   const JobFiles files_{data_dir_};
   const ControlClient control_{cluster_, node_identity(cluster_, self_)};
   Client client_;
+  ClientAccess access_{client_};
   SharedThreads shared_threads_;
   RangeWorkers ranges_;
   OsThreads threads_;

@@ -7,6 +7,13 @@
 #include "rounds/codec.h"
 
 namespace seamgrid::simulator {
+namespace {
+
+// A job's shots never repeat, so the reference would take most of the time of a test with millions of rounds.
+constexpr Round kRoundsAllCompared = 8192;
+constexpr uint64_t kComparedOneIn = 32;
+
+}  // namespace
 
 void Chain::add(std::span<const uint32_t> edges_of_round) {
   hash = checksum({reinterpret_cast<const uint8_t*>(edges_of_round.data()), edges_of_round.size_bytes()},
@@ -91,13 +98,13 @@ void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& 
     const Round rounds = segment.end - segment.begin;
     require(offset + rounds <= extent.rounds, "{}: corrections end inside the segment at round {}", name_,
             at.round);
-    require(batch.failed == shots_.must_fail(drawn_shot(at.shot), segment),
+    require(batch.failed == (!drawn && shots_.must_fail(drawn_shot(at.shot), segment)),
             "{}: round {} {} a failure record", name_, at.round, batch.failed ? "has" : "lacks");
-    if (!batch.failed) check_segment(at, segment, RoundsView(edges).slice(offset, rounds), carried);
+    if (!batch.failed) check_segment(at, segment, RoundsView(edges).slice(offset, rounds), carried, chain);
     for (const Round end = offset + rounds; offset < end; offset++) chain.add(edges[offset]);
     if (segment.end == shots_.length()) {
       chain.shots++;
-      chain.errors += is_error(at.shot) ? 1 : 0;
+      chain.errors += std::exchange(chain.mistakes, 0) != 0 ? 1 : 0;
     }
     require(chains_.try_emplace(at.round + rounds, chain).first->second == chain,
             "{}: two consumers have different tallies at round {}", name_, at.round + rounds);
@@ -108,17 +115,27 @@ void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& 
 }
 
 void StreamChecker::check_segment(const Position& at, const Segment& segment, RoundsView edges,
-                                  std::vector<EdgeIndex>& carried) {
+                                  std::vector<EdgeIndex>& carried, Chain& chain) {
   const size_t shot = drawn_shot(at.shot);
   const Model& model = shots_.model();
   if (segment.begin == 0) carried.clear();
-  require(syndrome_check_.cancels(model, shots_.length(), segment.begin, carried,
-                                  shots_.defects(shot).slice(segment.begin, edges.rounds()), edges),
+  const Sample sample = drawn ? drawn->draw(at.round, edges.rounds()) : Sample();
+  const RoundsView defects =
+      drawn ? sample.defects : shots_.defects(shot).slice(segment.begin, edges.rounds());
+  require(syndrome_check_.cancels(model, shots_.length(), segment.begin, carried, defects, edges),
           "{}: the corrections at round {} don't cancel its defects", name_, at.round);
-  const RoundLists& reference = shots_.reference(shot, rule_, segment);
-  for (Round round = 0; round < edges.rounds(); round++) {
-    require(std::ranges::equal(edges[round], reference[round]), "{}: round {} differs from the reference",
-            name_, at.round + round);
+  if (drawn) {
+    for (const uint64_t flipped : sample.observables) chain.mistakes ^= flipped;
+    flip_observables(model, shots_.length(), segment.begin, edges, {&chain.mistakes, 1});
+  }
+  if (!drawn || at.round < kRoundsAllCompared || checksum({}, at.round) % kComparedOneIn == 0) {
+    const RoundLists& reference =
+        drawn ? drawn->segment_at(at.round).edges : shots_.reference(shot, rule_, segment);
+    require(edges.rounds() == reference.rounds(), "{}: the segment at round {} was cut", name_, at.round);
+    for (Round round = 0; round < edges.rounds(); round++) {
+      require(std::ranges::equal(edges[round], reference[round]), "{}: round {} differs from the reference",
+              name_, at.round + round);
+    }
   }
   carried = carried_edges(model.kind(segment.end - 1, shots_.length()), edges[edges.rounds() - 1]);
 }

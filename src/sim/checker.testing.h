@@ -4,6 +4,7 @@
 #include "client/core/producer_core.h"
 #include "decode/syndrome_check.h"
 #include "log/messages.h"
+#include "sim/drawn_noise.testing.h"
 #include "sim/process.testing.h"
 #include "sim/shots.testing.h"
 
@@ -14,8 +15,10 @@ struct Chain {
   uint64_t rounds = 0;
   uint64_t hash = 0;
   uint64_t shots = 0;  ///< That are whole.
+  // Only of a job's stream.
   uint64_t errors = 0;
-  SG_FIELDS(rounds, hash, shots, errors)
+  uint64_t mistakes = 0;  ///< In the observables of the shot under way.
+  SG_FIELDS(rounds, hash, shots, errors, mistakes)
   bool operator==(const Chain&) const = default;
 
   void add(std::span<const uint32_t> edges_of_round);
@@ -34,8 +37,8 @@ class StreamChecker {
   /// The rounds depend on their places alone, so any producer can go on from anywhere.
   RoundBatch batch(const Position& first, uint32_t rounds) const;
 
-  /// Stands in for a wrong prediction, which depends on the shot alone.
-  bool is_error(uint64_t shot) const { return drawn_shot(shot) % 5 == 0; }
+  /// Set for a job's stream, whose generator draws the rounds.
+  std::shared_ptr<DrawnNoise> drawn;
 
   /// Opening a name gives the same stream each time.
   void on_record(const StreamRecord& record);
@@ -54,6 +57,8 @@ class StreamChecker {
   /// A consumer has read the closed stream to its end, which lacks no acknowledged round.
   void on_end(const Position& at) const;
 
+  /// Empty unless a segment that was delivered ends at that round.
+  Chain chain_at(Round round) const { return chains_.contains(round) ? chains_.at(round) : Chain(); }
   const std::string& name() const { return name_; }
   const std::optional<StreamRecord>& record() const { return record_; }
   const Position& acknowledged() const { return acknowledged_; }
@@ -65,7 +70,7 @@ class StreamChecker {
   /// Every shot starts at one round, whoever tells of it. So a seal can't cut off acknowledged rounds.
   void note_place(const Position& at);
   void check_segment(const Position& at, const Segment& segment, RoundsView edges,
-                     std::vector<EdgeIndex>& carried);
+                     std::vector<EdgeIndex>& carried, Chain& chain);
 
   const std::string name_;
   Shots& shots_;

@@ -14,11 +14,10 @@ enum class MoveBug : uint8_t { kNone, kReadsAgainWhatABatonCounts, kHidesItsDela
 struct StreamOptions {
   size_t model = 0;  ///< Below `Shots::kModels`.
   Rule rule = Rule::kPlain;
+  /// A job's stream has this rate, but the batches that its generator chooses.
   uint32_t batch_rounds = 10;
   Duration batch_period = 10ms;
   Duration confirm_period = 500ms;
-  /// Set for a job's stream, which has just so many, and whose shots nobody may seal.
-  std::optional<Round> job_rounds;
   std::string user;  ///< Empty for the default one.
   bool background = false;
   MoveBug bug = MoveBug::kNone;
@@ -37,6 +36,8 @@ struct Stream {
   Time next_batch_after(Time now) const {
     return now + options.batch_period - (now - opened_at) % options.batch_period;
   }
+  /// Of a batch that has just come, and starts at `first`.
+  void note_lag(const Position& first, const CorrectionBatch& batch, Time now);
 
   const StreamOptions options;
   StreamChecker checker;
@@ -56,18 +57,17 @@ struct Stream {
   std::optional<NodeId> generator;  ///< Of a job's stream: the last that opened it.
 };
 
+/// By a newer end, or by the deletion of a job's stream. Any other failure throws `Violation`.
+bool is_fenced(World& world, const StreamEnd& end, const Stream& stream, uint32_t rivals);
+
 class Producer {
  public:
   Producer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record);
 
   bool is_open() const { return end_.has_value(); }
-  /// By a newer one, or by the deletion of a job's stream. Any other failure throws `Violation`.
   bool is_fenced() const;
   /// Appends the rounds that are due, or closes the stream.
   void feed(bool may_close);
-  // Only once it is open.
-  const Position& end() const { return *end_; }
-  const Position& acknowledged() const { return acknowledged_; }
 
  private:
   void on_change();
@@ -84,43 +84,24 @@ class Producer {
 
 class Consumer {
  public:
-  /// One that `awaits_baton` is open only once it has been given one.
-  Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record, Bug bug = Bug::kNone,
-           bool awaits_baton = false);
+  Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record);
 
   bool is_open() const { return next_.has_value(); }
-  /// As a producer is.
   bool is_fenced() const;
-  /// It has read a closed stream to its end, or saved a job's last cursor.
+  /// It has read a closed stream to its end.
   bool is_done() const { return is_done_; }
   /// Saves its cursor, if that is due.
   void confirm();
-  bool all_saved() const { return core_.status().saved.progress.position == confirmed_; }
-  /// Only once it is open.
-  const Position& next() const { return *next_; }
-  /// These two are as in `Share`.
-  Blob baton() const { return Blob(pack(Baton{*next_, chain_})); }
-  void pass(Blob baton);
 
  private:
-  struct Baton {
-    Position position;
-    Chain chain;
-    SG_FIELDS(position, chain)
-  };
-
   void on_change();
   void on_corrections(const CorrectionBatch& batch);
 
   World& world_;
   Stream& stream_;
-  const Bug bug_;
-  const bool awaits_baton_;
-  std::optional<Blob> baton_;
   Position confirmed_;  ///< Until it is open, by any consumer before this one was made.
   ConsumerCore core_;
   std::optional<Position> next_;
-  Position last_batch_;
   Chain chain_;
   Time next_confirmation_;
   int64_t unreported_cost_ = 0;

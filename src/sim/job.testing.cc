@@ -15,7 +15,7 @@ Blob stored_plan(const JobOptions& options) {
       .entry = {.count = options.streams,
                 .rule = options.stream.rule,
                 .rate = options.stream.batch_rounds / to_seconds(options.stream.batch_period),
-                .stop_rules = {.max_shots = options.clocked_shots}},
+                .stop_rules = {options.clocked_shots, options.clocked_errors}},
       .shot_length = shots.length(),
       .metadata = R"({"rounds": null})",
       .decoder = "simulated",
@@ -59,9 +59,13 @@ Job::Job(Cluster& cluster, const JobOptions& options)
               {{.tag = 1, .streams = {{"ada", options.streams * options.clocked_points}}}}},
       planned_(record_, record_.runs[0], [&](RunTag, const JobFile&) { return plan_; }) {
   for (const NamedPlan& named : planned_.streams) {
-    StreamOptions stream = options.stream;
-    stream.job_rounds = named.plan.entry.stop_rules.max_shots.value() * named.plan.shot_length;
-    streams_.emplace_back(named.name.name, stream);
+    StreamPlan plan = named.plan;
+    plan.device = device();
+    Round rounds = plan.rounds_of(plan.most_shots());
+    if (options.seconds)
+      rounds = std::min(rounds, plan.clock(Time())->due_by(Time() + from_seconds(*options.seconds)));
+    streams_.emplace_back(named.name.name, options.stream).checker.drawn =
+        std::make_shared<DrawnNoise>(plan, rounds);
   }
   cluster.start_companion = [this](Server& server) {
     auto seat = std::make_shared<JobSeat>(*this, cluster_, server);
@@ -147,15 +151,16 @@ void Job::check_result(const JobRun& run) {
 
 void Job::check_counts(const std::vector<Tally>& counts, bool is_interrupted) {
   require(!is_interrupted || is_cancelled_ || may_fail, "a lead has cut the job short");
-  std::vector<Tally> clocked(options_.clocked_points, {.shots = options_.clocked_shots});
+  std::vector<Tally> clocked(options_.clocked_points);
   for (size_t i = 0; i < streams_.size() && !is_interrupted; i++) {
-    Stream& stream = streams_[i];
-    const uint64_t shots = stream.options.job_rounds.value() / stream.checker.shots().length();
-    for (uint64_t shot = 0; shot < shots; shot++)
-      clocked.at(planned_.places[i].point).errors += stream.checker.is_error(shot) ? 1 : 0;
+    DrawnNoise& noise = *streams_[i].checker.drawn;
+    clocked.at(planned_.places[i].point) += noise.tally_before(noise.rounds());
   }
-  for (size_t point = 0; point < clocked.size() && !is_interrupted; point++)
+  for (size_t point = 0; point < clocked.size() && !is_interrupted; point++) {
     require_equal(counts.at(point), clocked[point], point);
+    require(options_.seconds || clocked[point].shots == options_.clocked_shots,
+            "its streams have other shots");
+  }
   const bool is_cut_short = options_.seconds || is_interrupted;
   for (uint32_t point = options_.clocked_points; point + options_.split_points < counts.size(); point++) {
     Tally unlogged;

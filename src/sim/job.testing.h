@@ -17,6 +17,8 @@ struct JobOptions {
   uint32_t unlogged_points = 1;
   std::optional<double> seconds;  ///< With this, the unlogged points' counts are any true prefix.
   uint32_t split_points = 0;      ///< They come last, and never end by themselves.
+  std::optional<uint64_t>
+      clocked_errors;  ///< A `max_errors` for each point with a clock, which it must not meet.
 };
 
 /// One job, with a `JobSeat` on each node. It requires that the job ends with an undisturbed run's counts.
@@ -59,6 +61,9 @@ class Job {
 
   const PlannedRun& planned() const { return planned_; }
   const Blob& plan() const { return plan_; }
+  std::shared_ptr<const SimulatedDevice> device() const {
+    return Shots::of_model(options_.stream.model).device();
+  }
   const Model& model() const { return Shots::of_model(options_.stream.model).model(); }
   bool ports_are_open(NodeId from, NodeId to) const { return !closed_ports.contains({from, to}); }
   /// Which shots of a point without a clock fail.
@@ -69,6 +74,7 @@ class Job {
   std::map<NodeId, std::set<uint32_t>>
       loaded;  ///< The devices of each node's last generator. Each point has its own.
   std::map<NodeId, uint64_t> shots_heard;  ///< By each node's share, from anyone.
+  bool has_started = false;                ///< Some share has been told when its clocks do.
 
  private:
   void check_result(const JobRun& run);

@@ -4,7 +4,7 @@
 
 #include "job/generator.h"
 #include "job/host/policy.h"
-#include "sim/share.testing.h"
+#include "sim/job_streams.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
@@ -26,13 +26,6 @@ JobSurvey ask(Job& job, Server& from, Process& process, NodeId node, const Surve
   if (!from.reaches(node, process) || !job.ports_are_open(from.id(), node))
     throw Unavailable("node {} doesn't answer", node);
   return unpack<JobSurvey>(job.seat(node)->host().answer({Caller::Role::kNode}, wanted));
-}
-
-/// The simulator's consumers keep their own checks where a generator has its figures.
-JobCursor with_figures(const JobCursor& cursor) {
-  if (cursor.rest.size() == 0) return cursor;
-  StreamFigures figures = StreamFigures::in({cursor.done, cursor.tally});
-  return unpack<JobCursor>(figures.cursor().state);
 }
 
 }  // namespace
@@ -105,6 +98,7 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
         network_(cluster_.wires.attach(setup.self, *process)) {
     process->run([&] {
       core_.emplace(*process, *network_, setup.nodes, wire::Hello{.cluster = setup.cluster});
+      access_.emplace(job_, cluster_, *core_, setup.self);
       generator_.emplace(setup, *this);
     });
   }
@@ -124,8 +118,8 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
     if (job_.lacks_plan.contains(server_.id())) throw Unavailable("this node lacks the plan");
     return job_.plan();
   }
-  std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun>, const JobRun&) override {
-    return std::make_shared<Devices>(*this);
+  std::shared_ptr<LoadedDevices> open_devices(std::shared_ptr<const PlannedRun> run, const JobRun&) override {
+    return std::make_shared<Devices>(*this, std::move(run));
   }
   std::unique_ptr<Files> open_models() override { return server_.open(&DiskImage::models, *process); }
 
@@ -134,10 +128,7 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
     for (const NodeId node : nodes | std::views::keys) {
       try {
         JobSurvey survey = ask(job_, server_, *process, node, {run, StreamSighting::Detail::kAll, true});
-        for (StreamSighting& stream : survey.streams) {
-          stream.cursor = with_figures(stream.cursor);
-          counts.add(stream);
-        }
+        for (const StreamSighting& stream : survey.streams) counts.add(stream);
         counts.progress.merge(survey.progress[run]);
         answered.insert(node);
       } catch (const Unavailable&) {
@@ -159,7 +150,10 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
  private:
   class Devices final : public LoadedDevices {
    public:
-    explicit Devices(Machine& machine) : machine_(machine) { loaded_.clear(); }
+    Devices(Machine& machine, std::shared_ptr<const PlannedRun> run)
+        : machine_(machine), run_(std::move(run)) {
+      loaded_.clear();
+    }
 
     void load(const std::set<uint32_t>& devices) override {
       machine_.process->block_for(machine_.cluster_.world.between(1ms, 100ms));
@@ -173,7 +167,8 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
       return machine_.job_.model();
     }
     std::shared_ptr<Share> make_share() override {
-      return std::make_shared<SimulatedShare>(machine_.job_, machine_.cluster_, *machine_.core_);
+      return std::make_shared<WatchedShare>(machine_.job_, machine_.cluster_.world, machine_.server_.id(),
+                                            run_, *machine_.access_, machine_.shared_threads_);
     }
     void count(const RangeLease& lease) override {
       SG_CHECK(loaded_.contains(lease.point));
@@ -182,6 +177,7 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
 
    private:
     Machine& machine_;
+    const std::shared_ptr<const PlannedRun> run_;
     std::set<uint32_t>& loaded_ = machine_.job_.loaded[machine_.server_.id()];
   };
 
@@ -225,6 +221,8 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
   std::set<std::pair<uint32_t, uint64_t>> splitting_;
   std::vector<RangeResult> results_;
   std::optional<ClientCore> core_;
+  std::optional<CheckedAccess> access_;
+  SharedThreads shared_threads_{*process};
   std::optional<JobGenerator> generator_;
 };
 

@@ -6,8 +6,8 @@
 namespace seamgrid::simulator {
 
 /// The real `JobHost` for one run of a node, and the real `JobGenerator` in a process of its own while that
-/// wants one. Only what lies behind their seams is simulated: files, devices, the shots of ranges, and
-/// `Share`.
+/// wants one. Only what lies behind their seams is simulated: files, the loading of devices, and the
+/// shots of ranges.
 class JobSeat {
  public:
   JobSeat(Job& job, Cluster& cluster, Server& server);

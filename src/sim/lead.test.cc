@@ -97,7 +97,8 @@ TEST(SimulatedLead, StartsAndEndsStreamsOfAGeneratorThatItCannotReach) {
 }
 
 TEST(SimulatedLead, HasItsCountsPassedOnToAGeneratorThatNoLeadReaches) {
-  Led led({}, {.clocked_shots = 1'000'000, .unlogged_points = 0});
+  // Only a generator that has a `max_errors` to keep to asks for counts.
+  Led led({}, {.clocked_shots = 1'000'000, .unlogged_points = 0, .clocked_errors = 1'000'000});
   led.job.closed_ports = {{0, 2}, {2, 0}};
   led.start();
   led.cluster.world.run_for(3s);

@@ -28,7 +28,11 @@ Shots& Shots::of_model(size_t number) {
   return all.at(number);
 }
 
-Shots::Shots(const NoisyModel& noisy, Round length) : model_(noisy.model), length_(length), codes_(kCount) {
+Shots::Shots(const NoisyModel& noisy, Round length)
+    : device_(std::make_shared<SimulatedDevice>(noisy)),
+      model_(noisy.model),
+      length_(length),
+      codes_(kCount) {
   std::mt19937_64 random(length);
   for (size_t shot = 0; shot < kCount; shot++) {
     defects_.push_back(sample_shot(noisy, length, random).defects);

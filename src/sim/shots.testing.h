@@ -3,7 +3,7 @@
 #include <map>
 
 #include "decode/schedule.h"
-#include "model/compile.h"
+#include "noise/simulated_device.h"
 
 namespace seamgrid::simulator {
 
@@ -19,6 +19,8 @@ class Shots {
 
   const Model& model() const { return model_; }
   const std::string& model_id() const { return model_id_; }
+  /// For a job's streams, which draw their own shots.
+  const std::shared_ptr<const SimulatedDevice>& device() const { return device_; }
   Round length() const { return length_; }
 
   RoundsView defects(size_t shot) const { return defects_[shot]; }
@@ -33,6 +35,7 @@ class Shots {
  private:
   Shots(const NoisyModel& noisy, Round length);
 
+  const std::shared_ptr<const SimulatedDevice> device_;
   const Model model_;
   const std::string model_id_ = model_.id();
   const Round length_;

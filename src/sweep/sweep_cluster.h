@@ -2,7 +2,7 @@
 
 #include "sweep/plan.h"
 #include "sweep/results/out_directory.h"
-#include "sweep/run/stream_run.h"
+#include "sweep/run/stream_service.h"
 
 namespace seamgrid {
 

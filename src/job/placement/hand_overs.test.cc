@@ -29,7 +29,7 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
     JobStream stream("s", plan, std::make_shared<PointCounts>(),
                      {generator % 2, baton ? std::optional(Clock::now()) : std::nullopt, baton.has_value()},
                      open, workers);
-    const JobStream::RunClock clock{Clock::now() - 53s * (generator + 1)};
+    const RunClock clock{Clock::now() - 53s * (generator + 1)};
     if (baton) stream.pass(*baton);
     for (Time now = Clock::now(); !stream.is_over(); now += 20ms) {
       if (stream.has_delivered()) stream.release(now);

@@ -1,43 +1,28 @@
 #pragma once
 
+#include "job/streams/bid.h"
 #include "job/streams/error_share.h"
 #include "job/streams/gap_threads.h"
-#include "job/streams/share.h"
-#include "job/streams/stream_figures.h"
-#include "sweep/run/stream_run.h"
+#include "job/streams/release.h"
+#include "job/streams/stream_statistics.h"
+#include "sweep/run/run_workers.h"
 
 namespace seamgrid {
 
-/// Whether a hand-over that began now might make a window late that has more rounds than waiting for it
-/// would.
-bool ends_a_long_window(const Windowing& windowing, Round shot_length, const RoundClock& clock,
-                        const Position& delivered, Time now);
-
-/// One generator's spell with a job's stream: it takes both ends, goes on from the cursor, and runs the
-/// sweep's feeder and checker until the stream is done or another generator has it. One thread at a time
-/// calls these methods.
+/// One generator's spell with a job's stream: it takes both ends, goes on from the cursor, and has a
+/// `StreamRunner` run it until the stream is done or another generator has it. One thread at a time calls
+/// these methods. Destroying it waits for its tasks that are running, a bid among them.
 ///
-/// Unlike a sweep's stream, it abandons nothing when the clock stops. So its shots depend on the plan alone.
-///
-/// One without a rate keeps its own time, in its cursor. That runs only while its replicas save what it
-/// sends.
+/// Unlike a sweep, it never stops the runner's clock or seals past an obstacle. So its shots depend on the
+/// plan alone.
 ///
 /// The two ends are won apart, so for a moment this may read the corrections of rounds that another generator
 /// has sent. It judges none until its own producer has had those rounds acknowledged.
 class JobStream {
  public:
-  /// Blocks, and throws `Error` if the bid fails.
-  using Open = std::function<Client::Ends(std::function<void()> on_readable,
-                                          std::function<void(Round)> on_acknowledged)>;
-  struct RunClock {
-    Time start;
-    std::optional<Time> stop;
-    Duration stagger{};  ///< Both are so much later than the run's.
-
-    RunClock staggered(Duration by) const {
-      return {start + by, stop ? std::optional(*stop + by) : stop, by};
-    }
-  };
+  /// As a `Bid::Attempt`.
+  using Open = std::function<std::optional<Client::Ends>(std::function<void()> on_readable,
+                                                         std::function<void(Round)> on_acknowledged)>;
 
   /// How the spell has come about.
   struct Origin {
@@ -47,11 +32,11 @@ class JobStream {
     bool is_takeover = false;          ///< Even with a baton.
   };
 
-  /// The workers must last until this is over.
+  /// The workers must last until this is over. Its checker adds its errors to `checkers_point`. `max_errors`
+  /// goes by the plan's point, which has the streams' whole tallies, or shots that are decoded again after a
+  /// move would count twice towards it.
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
             Open open, RunWorkers& workers, GapThreads* gaps = nullptr, CoreBudget* budget = nullptr);
-  /// Waits for its tasks that are running, a bid among them.
-  ~JobStream();
 
   /// Call it every 50 ms or so, and far more often while it `is_moving`. Returns true once, when `checker`
   /// has come to exist. There is a `leeway` while its point has a `max_errors` to meet.
@@ -66,18 +51,17 @@ class JobStream {
   void release(Time now);
   /// Once it is over, if that was by `release`. It must still be dropped, which takes a while.
   const std::optional<Blob>& own_baton() const { return own_baton_; }
-
   /// Empty unless it is being fed.
   Blob spare_baton();
 
   Spell spell(Time now) const;
-  StreamsPace take_pace() { return {pace_.backlog, std::exchange(pace_.lag, {})}; }
+  StreamsPace take_pace() { return statistics_ ? statistics_->take_pace() : StreamsPace{}; }
   bool is_moving() const;
-  Checker& checker() { return *checker_; }
+  Checker& checker() { return runner_.checker(); }
   std::optional<uint64_t> errors_left() const { return plan_.errors_left(); }
-  bool is_open() const { return stage_ != Stage::kBidding && stage_ != Stage::kOver; }
-  bool has_started() const { return checker_.has_value(); }
-  bool is_over() const { return stage_ == Stage::kOver; }
+  bool is_open() const { return stage() != Stage::kBidding && stage() != Stage::kOver; }
+  bool has_started() const { return runner_.has_clock(); }
+  bool is_over() const { return stage() == Stage::kOver; }
   /// Once it is over: why it let go, if another generator might do better and none had taken the stream.
   const std::string& trouble() const { return trouble_; }
   /// Once it is over: whether `recover` has lost what the stream had counted, so that nobody can go on with
@@ -85,109 +69,66 @@ class JobStream {
   bool is_lost() const { return is_lost_; }
   /// Once it is over: the `ShotLacksRoom` for which it let go, or "".
   const std::string& lack_of_room() const { return lack_of_room_; }
-  bool has_delivered() const { return checker_ && checker_->deliveries().position.round > resumed_at_; }
+  bool has_delivered() const { return runner_.deliveries().position.round > resumed_at_; }
 
  private:
-  enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kStopped, kDraining, kSavingLast, kOver };
+  enum class Stage : uint8_t { kBidding, kOpened, kRunning, kStopped, kSavingLast, kOver };
 
-  void bid(const Open& open);
+  /// For any thread.
+  Stage stage() const;
+  bool is_feeding() const {
+    return stage_ == Stage::kRunning && runner_.stage() == StreamRunner::Stage::kFeeding;
+  }
+  std::optional<Client::Ends> attempt_bid(const Open& open);
   void start(Time now, const RunClock& clock);
-  /// Whether `recover` has left it without its state, or skipped the log to it.
-  bool has_lost(const Cursor& saved) const;
-  /// The baton's figures, or else those of the saved cursor. Throws `Error` if they are malformed.
-  void take_figures(const Cursor& saved);
-  /// Throws `Error` if the plan wouldn't have left the stream so.
-  void check_end(const Extent& last, const RunClock& run_clock) const;
-  /// Whether a round is there if no shot before it was cut short.
-  bool is_planned(const Position& position) const;
-  bool may_judge(const CorrectionBatch& batch) const;
-  void on_acknowledged(Round end);
+  /// Has the runner go on from the baton, or else from the saved cursor, and returns its figures. If the
+  /// stream can't go on, they have its `failure`.
+  StreamFigures resume(const Cursor& saved, const RunClock& clock, Time now);
+  bool may_judge(const CorrectionBatch& batch);
   void step(Time now);
-  /// The reader saves a cursor only if it has moved, and the figures travel in that.
-  void save_figures_if_stuck(Time now, Round due, Round delivered);
-  /// These two are the steps of a release.
-  void stop_after_a_batch(Time now, const Offers& offers);
-  void end_when_drained(Time now);
-  /// These two are for a stream without a rate.
-  void keep_time(Time now, const Offers& offers, Round delivered, bool is_saved);
-  void postpone(Duration by);
-  /// The first round at which no shot may start yet.
-  Round hold_from(Time now) const;
+  /// Throws `Error` if the producer can't go on. Returns what is wrong if the trouble is this machine's own.
+  std::string check_feeding();
   void set_pace(Time now);
-  /// The time that its stops and figures go by.
-  Time own_time(Time now) const { return plan_.entry.rate ? now : served_at_; }
+  /// The reader saves a cursor only if it has moved, and the figures travel in that.
+  void save_figures_if_stuck(Time now);
+  void end_when_drained(Time now);
   void give_up(std::string trouble);
   void finish(std::string failure);
-  void note(Time now, const Offers& offers);
-  /// These two need `mutex_`.
-  void take_delays();
-  void add_samples(Time now, const Offers& offers, Round delivered);
+  void note(Time now);
   Cursor make_cursor();
 
   const std::string name_;
   const StreamPlan plan_;
-  /// The same with `checkers_point`. `max_errors` goes by the streams' whole tallies, or shots that are
-  /// decoded again after a move would count twice towards it.
-  StreamPlan checked_plan_;
+  const std::shared_ptr<PointCounts> checkers_point_;
   const Origin origin_;
-  const Time bid_at_ = Clock::now();
-  /// Its own ways to the shared threads, so that it can end its tasks, and then be freed.
-  Workers working_;
-  Workers finding_gaps_;
-  CoreBudget* const budget_;  ///< For all but its gaps.
-  CoreBudget* const gap_budget_;
   GapRoom* const gap_room_;
-  Workers bidding_;
+  const Workers& workers_;
 
-  std::atomic<Stage> stage_{Stage::kBidding};
-  AckTimer acks_;  ///< It outlives the producer, which tells it.
-  std::atomic<Round> acknowledged_{0};
-  std::atomic<bool> acks_wanted_{true};
-  Mailbox<Histogram> ack_delays_;
-  std::optional<Checker> checker_;
-  std::optional<Feeder> feeder_;
-  std::optional<Reader> reader_;
-  std::atomic<Reader*> to_notify_{nullptr};
-  Client::Ends ends_;  ///< The bid's, until kOpened.
-  std::shared_ptr<Producer> producer_;
-  RunClock clock_;  ///< Without a rate, it is later than the run's by the time that the stream has missed.
-  Duration missed_{};
-  Time served_at_;      ///< When its replicas were last known to save for it.
-  Time progressed_at_;  ///< When they last had something to save.
-  Round delivered_ = 0;
+  // They are made at the start, and the runner's tasks use them.
+  std::optional<StreamClock> clock_;
+  std::optional<StreamStatistics> statistics_;
+  StreamRunner runner_;
+  std::optional<Release> release_;
+
+  std::atomic<Stage> stage_{Stage::kBidding};  ///< Until the start it stays so, and `bid_` tells.
+  /// A hand-over clears it, and so excuses no lag.
+  std::optional<Time> vacant_since_ = origin_.vacant_since;
+  std::optional<Blob> baton_;
+  std::optional<Blob> own_baton_;
+  Round resumed_at_ = 0;
+  Time all_saved_at_;  ///< When no cursor was last on its way.
+  std::optional<Leeway> leeway_;
+  Round held_from_ = UINT64_MAX;  ///< The last `first_held_round`.
   struct Look {
     Time at;
     Round due = 0;
     std::optional<Round> delivered;
   } last_look_;
-  std::optional<Leeway> leeway_;
-  Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
-  Round resumed_at_ = 0;
   std::string trouble_;
   bool is_lost_ = false;
   std::string lack_of_room_;
-  StreamsPace pace_;
-  Round end_ = 0;  ///< Fixed from kDraining on.
-  std::optional<Time> vacant_since_ =
-      origin_.vacant_since;  ///< A hand-over clears it, and so excuses no lag.
-  std::optional<Blob> baton_;
-  std::optional<Blob> own_baton_;
-  std::optional<Time> released_at_;  ///< From kStopped on, when it stopped.
-  uint64_t batches_at_release_ = 0;
-  Position sent_;                 ///< Set from kStopped on.
-  Time owed_from_ = Time::max();  ///< See `Offers`, for the next too.
-  Duration last_ack_delay_{};
-  Time all_saved_at_ = bid_at_;  ///< When no cursor was last on its way.
 
-  SpinFirstMutex mutex_;  ///< Guards all below. The reader's lock is taken first.
-  std::exception_ptr read_failure_;
-  /// As the cursor had them, plus what has been taken from the checker and sampled since.
-  StreamFigures figures_;
-  Offers offers_;  ///< This spell's, as of the last tick.
-  Offers earlier_offers_;
-  double checking_cpu_seconds_ = 0;  ///< This spell's part of the figure.
-  bool is_excused_ = false;          ///< The lag is that of a move.
-  bool awaits_first_ = false;        ///< No correction has come since the move.
+  Bid bid_;  ///< Last, since it uses the others at once.
 };
 
 }  // namespace seamgrid

@@ -25,8 +25,7 @@ Spells run_in_spells(
   cluster.unread_bound = 150;
   cluster.plant("s", plan.device->model, {});
   const Time start = Clock::now() - 1h;
-  const JobStream::RunClock clock{start,
-                                  seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt};
+  const RunClock clock{start, seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt};
   const auto saved = [&] { return cluster.cursor_of("s"); };
   Spells spells;
   for (std::optional<Time> vacant_since; !spells.figures.done; vacant_since = Clock::now()) {
@@ -133,7 +132,7 @@ class NextGenerator : public testing::Test {
     JobStream stream("s", plan_, std::make_shared<PointCounts>(), {}, open, workers);
     const auto wrong = [&] { return stream.has_started() ? stream.checker().deliveries().wrong : 0; };
     for (; !stream.is_over() && wrong() == 0; std::this_thread::sleep_for(1ms))
-      stream.tick(Clock::now(), JobStream::RunClock{start});
+      stream.tick(Clock::now(), RunClock{start});
     workers.stop();
     EXPECT_EQ(wrong(), 0);
     trouble_ = stream.trouble();
@@ -293,7 +292,7 @@ class OwnTime : public testing::Test {
     while (!stream.is_open()) std::this_thread::yield();
     for (Duration time = from; time < until; time += 50ms) {
       are_up = time < down_from || time >= down_until;
-      stream.tick(start_ + time, JobStream::RunClock{start_, start_ + 10s});
+      stream.tick(start_ + time, RunClock{start_, start_ + 10s});
     }
     workers.stop();
     stream.drop();
@@ -334,7 +333,7 @@ TEST(JobStream, WithoutARateItGetsTheTimeThatItsRunHasMissed) {
     };
     JobStream stream("s", plan, std::make_shared<PointCounts>(), {}, open, workers);
     for (const Time now = Clock::now(); !stream.is_over(); std::this_thread::sleep_for(1ms))
-      stream.tick(Clock::now(), JobStream::RunClock{now - 2h, now - 1h});
+      stream.tick(Clock::now(), RunClock{now - 2h, now - 1h});
     workers.stop();
     EXPECT_EQ(stream.checker().deliveries().tally.shots, used == 0 ? 10 : 0);
   }
@@ -356,7 +355,7 @@ uint64_t errors_of_a_backlog(const std::optional<ConsumerStall>& stall) {
     const Tally tally = stream.has_started() ? stream.checker().deliveries().tally : Tally{};
     plan.point->errors = tally.errors;
     const std::optional<uint64_t> left = stream.errors_left();
-    stream.tick(Clock::now(), JobStream::RunClock{start},
+    stream.tick(Clock::now(), RunClock{start},
                 left ? std::optional(Leeway{static_cast<double>(*left)}) : std::nullopt);
   }
   workers.stop();

@@ -22,20 +22,18 @@ double client_load(const StreamPlan& plan, const StreamRecord& stream) {
 
 }  // namespace
 
-RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices,
-                   Client& client, SharedThreads& threads)
+RunShare::RunShare(std::shared_ptr<const PlannedRun> run, Devices devices, StreamAccess& access,
+                   SharedThreads& threads)
     : run_(std::move(run)),
       devices_(std::move(devices)),
-      client_(client),
+      access_(access),
       workers_(threads.streams),
-      sampler_(
-          {},
-          [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
-            return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
-          },
-          &threads.reference),
       chores_(&threads.streams.blocking),
       ticker_(&threads.ticks) {
+  const auto cpu_seconds = [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
+    return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
+  };
+  if (!ticker_.is_on_a_loop()) sampler_.emplace(std::vector<Checker*>(), cpu_seconds, &threads.reference);
   for (const PlannedRun::Point& point : run_->points) {
     PointCounts& counts = *errors_.emplace_back(std::make_shared<PointCounts>());
     counts.errors = counts.earlier_errors = point.earlier.errors;
@@ -51,7 +49,7 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
   has_max_errors_ = std::ranges::any_of(run_->plan.entries, [](const JobPlan::Entry& each) {
     return each.entry.stop_rules.max_errors.has_value();
   });
-  error_shares_.assign(run_->points.size(), ErrorShare(Clock::now()));
+  error_shares_.assign(run_->points.size(), ErrorShare(ticker_.now()));
   ticker_.post([this] { tick(); });
 }
 
@@ -59,7 +57,7 @@ RunShare::~RunShare() {
   is_ending_ = true;
   ticker_.stop();
   chores_.stop();
-  sampler_.finish(Duration::zero());
+  if (sampler_) sampler_->finish(Duration::zero());
   streams_.clear();
 }
 
@@ -67,8 +65,7 @@ void RunShare::start(Time time) {
   std::unique_lock lock(mutex_);
   const std::optional<double>& seconds = run_->plan.seconds;
   const auto before = std::exchange(
-      clock_,
-      JobStream::RunClock{time, seconds ? std::optional(time + from_seconds(*seconds)) : std::nullopt});
+      clock_, RunClock{time, seconds ? std::optional(time + from_seconds(*seconds)) : std::nullopt});
   lock.unlock();
   if (before && before->start != time) let_go();
 }
@@ -91,7 +88,7 @@ void RunShare::on_progress(const JobProgress& progress) {
       progress.server_cpu_seconds <= last_word_.server_cpu_seconds)
     return;
   last_word_.merge({.server_cpu_seconds = progress.server_cpu_seconds, .led_seconds = progress.led_seconds});
-  heard_at_ = Clock::now();
+  heard_at_ = ticker_.now();
   for (ErrorShare& share : error_shares_) share.on_word(heard_at_);
 }
 
@@ -136,7 +133,7 @@ void RunShare::serve(NodeId generator, std::function<void()> on_news) {
 StreamPlan RunShare::plan_of(uint32_t index) const {
   const auto [point, device] = run_->places.at(index);
   StreamPlan plan = run_->streams[index].plan;
-  plan.device = (*devices_)[device];
+  plan.device = devices_(device);
   plan.point = errors_[point];
   plan.resumable = true;
   return plan;
@@ -155,15 +152,18 @@ void RunShare::prepare(const StreamRecord& stream) {
     } catch (const std::exception& error) {
       return log_warning("can't prepare for {}: {}", stream.name, error.what());
     }
-    for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime;
-         !client_.approach(stream, client_load(plan, stream));) {
-      if (is_ending_ || Clock::now() > end) return;
-      std::this_thread::sleep_for(TakeoverPolicy::kTick);
-    }
-    const std::lock_guard lock(mutex_);
-    untold_.prepared.insert(index);
-    on_news_();
+    approach(stream, client_load(plan, stream), ticker_.now() + TakeoverPolicy::kOfferLifetime);
   });
+}
+
+void RunShare::approach(const StreamRecord& stream, double load, Time until) {
+  if (access_.approach(stream, load)) {
+    const std::lock_guard lock(mutex_);
+    untold_.prepared.insert(stream.job_stream);
+    on_news_();
+  } else if (const Time now = ticker_.now(); now <= until) {
+    chores_.post_at(now + TakeoverPolicy::kTick, [=, this] { approach(stream, load, until); });
+  }
 }
 
 void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
@@ -178,13 +178,12 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
   JobStream::Origin origin{.generator = generator_,
                            .awaits_baton = !last_progress || baton,
                            .is_takeover = last_progress.has_value()};
-  if (clock_) origin.vacant_since = std::max(last_progress.value_or(Clock::now()), clock_->start);
-  const auto open = [this, stream, timeout, waits = origin.awaits_baton, load = client_load(plan, stream),
-                     model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
-                        std::function<void()> on_readable,
-                        const std::function<void(Round)>& on_acknowledged) {
+  if (clock_) origin.vacant_since = std::max(last_progress.value_or(ticker_.now()), clock_->start);
+  const StreamAccess::Wanted wanted{
+      stream, {plan.device, &plan.device->model}, timeout, origin.awaits_baton, client_load(plan, stream)};
+  const auto open = [this, opener = access_.opener(wanted)](const auto&... handlers) {
     if (is_ending_) throw Error("its run has ended");
-    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits, load);
+    return opener(handlers...);
   };
   const std::string& user = run_->streams[index].name.user;
   streams_[index] =
@@ -192,7 +191,7 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
                              origin, open, workers_, gap_workers_.at(user).get(), budgets_.at(user));
   streams_[index]->id = stream.id;
   streams_[index]->baton = std::move(baton);
-  set_leeways(Clock::now());
+  set_leeways(ticker_.now());
   spells_[index] = {};
   set_moving(index);
 }
@@ -212,7 +211,7 @@ void RunShare::release(uint32_t stream) {
 }
 
 Share::Look RunShare::look() {
-  const Time now = Clock::now();
+  const Time now = ticker_.now();
   const std::lock_guard lock(mutex_);
   Look look = std::exchange(untold_, {});
   look.spells = spells_;
@@ -235,7 +234,8 @@ std::map<uint32_t, std::string> RunShare::failures() const {
   const std::lock_guard lock(mutex_);
   std::map<uint32_t, std::string> reasons;
   for (const auto& [index, trouble] : troubles_) {
-    if (trouble.in_a_row >= JobPolicy::kMostTroubles && trouble.is_recent()) reasons[index] = trouble.reason;
+    if (trouble.in_a_row >= JobPolicy::kMostTroubles && trouble.is_recent(ticker_.now()))
+      reasons[index] = trouble.reason;
   }
   return reasons;
 }
@@ -249,7 +249,7 @@ std::map<std::string, std::string> RunShare::lacks_of_room() const {
   const std::lock_guard lock(mutex_);
   std::map<std::string, std::string> reasons;
   for (const auto& [user, lack] : lacks_of_room_) {
-    if (Clock::now() < lack.first + JobPolicy::kTellLackOfRoomFor) reasons[user] = lack.second;
+    if (ticker_.now() < lack.first + JobPolicy::kTellLackOfRoomFor) reasons[user] = lack.second;
   }
   return reasons;
 }
@@ -266,13 +266,13 @@ StreamsPace RunShare::take_pace() {
 
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
-  const Time now = Clock::now();
+  const Time now = ticker_.now();
   set_leeways(now);
   std::vector<std::pair<uint32_t, std::shared_ptr<Held>>> due;
   while (const std::optional<size_t> index = rests_.pop(now)) due.emplace_back(*index, streams_.at(*index));
   lock.unlock();
   for (const auto& [index, held] : due) tend(index, held);
-  ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
+  ticker_.post_at(ticker_.now() + kTick, [this] { tick(); });
 }
 
 void RunShare::set_moving(uint32_t index) {
@@ -287,7 +287,7 @@ void RunShare::hurry() {
   is_hurrying_ = !moving.empty();
   lock.unlock();
   for (const auto& [index, held] : moving) tend(index, held);
-  if (!moving.empty()) ticker_.post_at(Clock::now() + kHurriedTick, [this] { hurry(); });
+  if (!moving.empty()) ticker_.post_at(ticker_.now() + kHurriedTick, [this] { hurry(); });
 }
 
 void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
@@ -295,7 +295,7 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   JobStream& stream = held->stream;
   std::unique_lock lock(mutex_);
   if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
-  std::optional<JobStream::RunClock> clock = clock_;
+  std::optional<RunClock> clock = clock_;
   if (clock && run_->streams[index].plan.entry.rate)
     clock = clock->staggered(stagger_of(index, run_->streams.size()));
   const auto [leeway, is_released, is_leaving] =
@@ -305,15 +305,15 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   const size_t streams = streams_.size();
   lock.unlock();
 
-  if (is_released) stream.release(Clock::now());
+  if (is_released) stream.release(ticker_.now());
   if (is_leaving) {
     stream.drop();
-  } else if (stream.tick(Clock::now(), clock, leeway)) {
-    sampler_.add(stream.checker());
+  } else if (stream.tick(ticker_.now(), clock, leeway)) {
+    if (sampler_) sampler_->add(stream.checker());
   }
   const bool counts = stream.has_started() && run_->streams[index].plan.awaits_errors();
   const uint64_t errors = counts ? stream.checker().deliveries().tally.errors : 0;
-  Blob spare = spare_baton(*held, streams);
+  Blob spare = spare_baton(*held, streams, ticker_.now());
 
   lock.lock();
   if (spare.size() != 0) untold_.spare_batons[index] = std::move(spare);
@@ -324,7 +324,7 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   pace_.lag = std::max(pace_.lag, pace.lag);
   if (stream.is_over()) return on_over(index, held);
   if (stream.is_moving()) set_moving(index);
-  const Time now = Clock::now();
+  const Time now = ticker_.now();
   const Duration longest_rest = std::min(kRestPerStream * int64_t(streams), kLongestRest);
   rests_.set(index, held->is_leaving ? now : stream.rests_until(now, longest_rest));
   const Spell spell = stream.spell(now);
@@ -332,10 +332,9 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   if (spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
 }
 
-Blob RunShare::spare_baton(Held& held, size_t streams) {
+Blob RunShare::spare_baton(Held& held, size_t streams, Time now) {
   const Duration period =
       std::max(TakeoverPolicy::kBatonEvery, TakeoverPolicy::kRestPerBaton * int64_t(streams));
-  const Time now = Clock::now();
   if (period >= TakeoverPolicy::kCursorAge || now < held.spared_at + period || !held.stream.has_started())
     return {};
   const Round delivered = held.stream.checker().deliveries().position.round;
@@ -352,15 +351,15 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   }
   if (!stream.trouble().empty()) {
     Trouble& trouble = troubles_[index];
-    if (!trouble.is_recent()) trouble = {};
+    if (!trouble.is_recent(ticker_.now())) trouble = {};
     const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
-    trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
+    trouble = {stream.trouble(), trouble.in_a_row + 1, rest, ticker_.now() + rest};
   }
   if (!stream.lack_of_room().empty())
-    lacks_of_room_[run_->streams[index].name.user] = {Clock::now(), stream.lack_of_room()};
+    lacks_of_room_[run_->streams[index].name.user] = {ticker_.now(), stream.lack_of_room()};
   if (stream.is_lost()) {
     lost_.insert(held->id);
-    troubles_[index] = {.until = Clock::now() + JobPolicy::kLeaveAfterTrouble.first};
+    troubles_[index] = {.until = ticker_.now() + JobPolicy::kLeaveAfterTrouble.first};
   }
   streams_.erase(index);
   spells_.erase(index);
@@ -371,7 +370,7 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   chores_.post([this, held] {
     const std::lock_guard tending(held->tending);
     held->stream.drop();
-    sampler_.remove({held, &held->stream.checker()});
+    if (sampler_) sampler_->remove({held, &held->stream.checker()});
   });
 }
 

@@ -1,20 +1,23 @@
 #pragma once
 
-#include "job/files/run_devices.h"
+#include "job/job_plan.h"
 #include "job/policy.h"
-#include "job/streams/job_stream.h"
 #include "job/streams/share.h"
 #include "job/streams/shared_threads.h"
+#include "job/streams/stream_access.h"
 #include "runtime/alarms.h"
 #include "sweep/check/reference_sampler.h"
 
 namespace seamgrid {
 
-/// The real `Share`. For any threads. Destroying it may block.
-class RunShare final : public Share {
+/// The `Share` that runs streams. For any threads. Destroying it may block.
+class RunShare : public Share {
  public:
-  /// `client` and `threads` must outlive this.
-  RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices, Client& client,
+  /// Gives one that is loaded.
+  using Devices = std::function<std::shared_ptr<const SimulatedDevice>(uint32_t device)>;
+
+  /// `access` and `threads` must outlive this.
+  RunShare(std::shared_ptr<const PlannedRun> run, Devices devices, StreamAccess& access,
            SharedThreads& threads);
   ~RunShare() override;
 
@@ -43,7 +46,7 @@ class RunShare final : public Share {
     Duration rest{};
     Time until;
 
-    bool is_recent() const { return Clock::now() < until + JobPolicy::kTroubleMemory; }
+    bool is_recent(Time now) const { return now < until + JobPolicy::kTroubleMemory; }
   };
 
   struct Held {
@@ -64,12 +67,14 @@ class RunShare final : public Share {
   };
 
   StreamPlan plan_of(uint32_t index) const;
+  /// Until the stream's replicas answer, or that time.
+  void approach(const StreamRecord& stream, double load, Time until);
   void tick();
   /// Tends the streams that are moving, for as long as there are any.
   void hurry();
   void tend(uint32_t index, const std::shared_ptr<Held>& held);
   /// Empty unless one is due. `streams` is how many it has.
-  static Blob spare_baton(Held& held, size_t streams);
+  static Blob spare_baton(Held& held, size_t streams, Time now);
   // These need the lock.
   void set_moving(uint32_t index);
   /// Of the streams whose points have a `max_errors` to meet.
@@ -78,8 +83,8 @@ class RunShare final : public Share {
   void on_over(uint32_t index, const std::shared_ptr<Held>& held);
 
   const std::shared_ptr<const PlannedRun> run_;
-  const std::shared_ptr<const RunDevices> devices_;
-  Client& client_;
+  const Devices devices_;
+  StreamAccess& access_;
   // By point. See `JobStream`.
   std::vector<std::shared_ptr<PointCounts>> errors_;
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
@@ -100,7 +105,7 @@ class RunShare final : public Share {
   JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
   Time heard_at_;
   StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
-  std::optional<JobStream::RunClock> clock_;
+  std::optional<RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<Held>> streams_;
   // Invariant: these three have only streams of `streams_`, and the first has all.
   std::map<uint32_t, Spell> spells_;
@@ -114,8 +119,8 @@ class RunShare final : public Share {
   Look untold_;                                      ///< Only what is told once.
   bool is_hurrying_ = false;
 
-  ReferenceSampler sampler_;
-  Workers chores_;  ///< They may wait for the client's thread.
+  std::optional<ReferenceSampler> sampler_;  ///< None on a loop, since it goes by CPU time.
+  Workers chores_;                           ///< They may wait for the client's thread.
   Workers ticker_;
 };
 

@@ -33,8 +33,8 @@ struct StreamsPace {
   Duration lag{};     ///< The worst of the corrections since it was last taken.
 };
 
-/// The streams of one run that one generator has, by their indices. `RunShare` is the real one, and sim/share
-/// has the other. No method blocks.
+/// The streams of one run that one generator has, by their indices. `RunShare` runs them, and tests of
+/// placement have their own. No method blocks.
 class Share {
  public:
   struct Look {

@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 #include "job/streams/gap_threads.h"
-#include "sweep/run/stream_run.h"
+#include "sweep/run/run_workers.h"
 
 namespace seamgrid {
 
@@ -12,6 +12,9 @@ namespace seamgrid {
 struct SharedThreads {
   /// For `calls_at_once`: one machine's streams are taken over in a wave or two.
   static constexpr size_t kMostStreams = 1024;
+
+  SharedThreads() = default;
+  explicit SharedThreads(Loop& loop) : streams(loop), ticks(loop), reference(loop) {}
 
   RunWorkers streams{kMostStreams};
   Workers ticks{"ticks", 2};

@@ -44,7 +44,7 @@ Checker::Checker(const StreamPlan& plan, Options options)
       delays_{.last_arrival = options_.run_start},
       mistakes_(observable_words(plan.device->model)) {
   if (!plan.entry.gaps) return;
-  gaps_.emplace(plan.point->gap_graph, *plan.device, plan.entry.rule, plan.shot_length, plan.key,
+  gaps_.emplace(point_.gap_graph, *plan.device, plan.entry.rule, plan.shot_length, plan.key,
                 options_.gap_room);
 }
 
@@ -53,13 +53,13 @@ Checker::Saved Checker::save() const {
   return {deliveries_, mistakes_, carried_, seal_owed_, spoilt_};
 }
 
-void Checker::resume(const Saved& saved, const Extent& last) {
+void Checker::resume(const Saved& saved, const Extent& last, Time now) {
   const Position& from = saved.deliveries.position;
   const Round unread = last.end().round - from.round;
   if (unread > UINT32_MAX)
     throw Error("its cursor is at round {}, and its end at {}", from.round, last.end().round);
   // With no digest, the ledger draws those rounds again.
-  if (unread != 0) ledger_.add({{from, static_cast<uint32_t>(unread), last.shot_length}, Clock::now()});
+  if (unread != 0) ledger_.add({{from, static_cast<uint32_t>(unread), last.shot_length}, now});
   const std::lock_guard lock(mutex_);
   deliveries_ = saved.deliveries;
   if (saved.mistakes.size() == mistakes_.size()) mistakes_ = saved.mistakes;
@@ -256,7 +256,7 @@ void Checker::tally_shots(const Findings& findings) {
   }
   if (extent.at(extent.rounds).round_in_shot != 0) add_mistakes(ended);
   if (ended > 0) tally.seconds = to_seconds(findings.arrived - options_.run_start) - plan_.entry.start_s;
-  plan_.point->errors += tally.errors - errors_before;
+  point_.errors += tally.errors - errors_before;
   if (ended == 0 || options_.kept_failed_shots == 0) return;
   const ShotSpan span{start_of(extent, 0).round, extent.first.shot, ended};
   std::vector<ShotSpan>& spans = deliveries_.spans;

@@ -51,6 +51,8 @@ class Checker {
     /// By so much, `run_start` is later than the start from which late rounds are dated.
     Duration stagger{};
     GapRoom* gap_room = nullptr;
+    /// Where it adds up errors and keeps the graph for gaps, if not in the plan's.
+    std::shared_ptr<PointCounts> point;
   };
 
   /// All that another checker needs to go on from `deliveries.position`, in mid-shot too.
@@ -68,7 +70,7 @@ class Checker {
 
   Saved save() const;
   /// Call it first, if at all. `last` is the last batch that the stream holds.
-  void resume(const Saved& saved, const Extent& last);
+  void resume(const Saved& saved, const Extent& last, Time now);
 
   /// Call before a batch is first offered.
   void expect(SentBatch batch) { ledger_.add(std::move(batch)); }
@@ -119,6 +121,7 @@ class Checker {
 
   const StreamPlan& plan_;
   const Options options_;
+  PointCounts& point_ = options_.point ? *options_.point : *plan_.point;
   const bool is_sampled_ = suits_reference(plan_.device->model, plan_.shot_length);
   Ledger ledger_;
   std::optional<ShotGaps> gaps_;  ///< If the entry asks.

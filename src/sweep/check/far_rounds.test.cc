@@ -34,7 +34,7 @@ std::pair<Deliveries, Delays> run_around(Round middle, Round shot_length) {
         const Findings findings = checker.examine(batch, arrived);
         if (batch.extent.first == from)
           checker.resume({{.position = from, .delivered = from.round}, {}, findings.carried_in},
-                         {from, 0, shot_length});
+                         {from, 0, shot_length}, arrived);
         checker.accept(findings);
       });
   decoder->feed({sent, Blob(code)});

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sweep/results/recorder.h"
-#include "sweep/run/stream_run.h"
+#include "sweep/run/stream_service.h"
 
 namespace seamgrid {
 

@@ -9,6 +9,9 @@ namespace seamgrid {
 /// estimate for all steps, since those that are timed count sixteen times.
 class CpuSample {
  public:
+  /// On a loop it times nothing, so that a simulation can be replayed.
+  explicit CpuSample(const Workers& workers) : timed_(!workers.is_on_a_loop() && draw()) {}
+
   double seconds() const { return timed_ ? kOneIn * (cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - start_) : 0; }
 
  private:
@@ -18,7 +21,7 @@ class CpuSample {
     return RoundRandom::mix(++steps) % kOneIn == 0;
   }
 
-  const bool timed_ = draw();
+  const bool timed_;
   const double start_ = timed_ ? cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) : 0;
 };
 

@@ -48,7 +48,7 @@ void Feeder::resume(const Extent& last) {
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
   producer_ = std::move(producer);
-  excused_at_ = Clock::now();
+  excused_at_ = workers_.now();
   plan_next();
 }
 
@@ -79,6 +79,17 @@ void Feeder::restart(const Position& sealed_end) {
   offers_.is_own_trouble = offers_.lacks_room = false;
   planned_ = false;
   plan_next();
+}
+
+bool Feeder::seal() try {
+  const std::lock_guard lock(mutex_);
+  if (!offering()) return false;
+  const Extent seal{.first = producer_->next(), .shot_length = plan_.shot_length, .sealed = true};
+  return offers_.complete = !producer_->offer({seal});
+} catch (const Error& error) {
+  const std::lock_guard lock(mutex_);
+  offers_.note_obstacle(error);
+  return false;
 }
 
 void Feeder::abandon() {
@@ -116,7 +127,7 @@ Histogram Feeder::take_making_delays() {
 
 void Feeder::plan_next() {
   if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
-  const Time now = Clock::now();
+  const Time now = workers_.now();
   const std::optional<Time> due = schedule_.next_due(now, checker_.deliveries().delivered);
   if (!due) return;
   planned_ = true;
@@ -136,7 +147,7 @@ bool Feeder::rests(Time now) {
 void Feeder::make_next(uint64_t plan_number) try {
   std::unique_lock lock(mutex_);
   if (plan_number != plan_number_ || !planned_ || !offering()) return;
-  const Time now = Clock::now();
+  const Time now = workers_.now();
   if (rests(now))
     return workers_.post_at(std::min(*rests_until_, now + kMostRetry),
                             [this, plan_number] { make_next(plan_number); });
@@ -149,17 +160,17 @@ void Feeder::make_next(uint64_t plan_number) try {
   const Time due = schedule_.due(*extent, now);
   owed_.emplace_back(extent->first.round + extent->rounds, due);
   lock.unlock();
-  const CpuSample cpu;
+  const CpuSample cpu(workers_);
   Made made = make(*extent, due, now);
   const double used = cpu.seconds();
   lock.lock();
   offers_.making_cpu_seconds += used;
   if (budget_ != nullptr && (used > 0 || budget_->is_limited())) {
-    const Time end = Clock::now();
+    const Time end = workers_.now();
     if (const Duration wait = budget_->wait_after(used, end); wait > Duration()) rests_until_ = end + wait;
   }
   if (restarts != restarts_) return;
-  if (plan_.entry.rate) making_delays_.add(Clock::now() - due);
+  if (plan_.entry.rate) making_delays_.add(workers_.now() - due);
   made_.fill(place, std::move(made));
   offer_made();
 } catch (const std::bad_alloc& error) {
@@ -191,7 +202,7 @@ void Feeder::offer_made() try {
       read_producer();
       count_refused(extent.first.round, extent.first.round + extent.rounds);
       awaiting_retry_ = true;
-      workers_.post_at(Clock::now() + std::clamp(refusal->retry_after, kLeastRetry, kMostRetry), [this] {
+      workers_.post_at(workers_.now() + std::clamp(refusal->retry_after, kLeastRetry, kMostRetry), [this] {
         const std::lock_guard lock(mutex_);
         awaiting_retry_ = false;
         offer_made();

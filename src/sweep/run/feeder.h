@@ -53,6 +53,8 @@ class Feeder {
   void set_pace(const BatchSchedule::Pace& pace);
   /// Goes on after an obstacle, from where the stream was sealed.
   void restart(const Position& sealed_end);
+  /// Offers a seal for the shot that its last batch has left unfinished. False if that isn't taken.
+  bool seal();
   /// Offers nothing more, and lets go of the producer.
   void abandon();
   Offers offers(Time now);

@@ -28,13 +28,15 @@ TEST(AckTimer, TimesEachRoundOnceItsWholeBatchIsSaved) {
   AckTimer timer;
   timer.expect(10, 10, Clock::now() - std::chrono::hours(1));
   timer.expect(40, 30, Clock::now());
-  timer.on_acknowledged(39);
-  timer.on_acknowledged(39);
-  EXPECT_EQ(timer.delays().count(), 10);
-  timer.on_acknowledged(40);
-  EXPECT_EQ(timer.delays().count(), 40);
-  EXPECT_LT(timer.delays().quantile(0.7), std::chrono::minutes(30));
-  EXPECT_GT(timer.delays().quantile(0.8), std::chrono::minutes(30));
+  timer.on_acknowledged(39, Clock::now());
+  timer.on_acknowledged(39, Clock::now());
+  Histogram delays = timer.take_all();
+  EXPECT_EQ(delays.count(), 10);
+  timer.on_acknowledged(40, Clock::now());
+  delays.add(timer.take_all());
+  EXPECT_EQ(delays.count(), 40);
+  EXPECT_LT(delays.quantile(0.7), std::chrono::minutes(30));
+  EXPECT_GT(delays.quantile(0.8), std::chrono::minutes(30));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ void Reader::start(std::unique_ptr<Consumer> consumer) {
   const std::lock_guard lock(mutex_);
   consumer_ = std::move(consumer);
   // If all streams confirmed in step, nodes would discard a second of journal at once, which stalls the disk.
-  const Time now = Clock::now();
+  const Time now = workers_.now();
   confirmed_at_ =
       now - Duration(Scaled(RoundRandom::mix(now.time_since_epoch().count()), kConfirmEvery.count()).choice);
   notify();
@@ -58,11 +58,11 @@ std::optional<Reader::Arrival> Reader::next_arrival() {
   if (!waiting_) {
     std::optional<CorrectionBatch> batch = consumer_->read(Duration::zero());
     if (!batch) return std::nullopt;
-    waiting_ = {*std::move(batch), Clock::now()};
+    waiting_ = {*std::move(batch), workers_.now()};
   }
   if (may_judge_) {
     if (waiting_since_.load() == Time::max())
-      waiting_since_ = Clock::now();  // First, so that no `reconsider` is missed.
+      waiting_since_ = workers_.now();  // First, so that no `reconsider` is missed.
     if (!may_judge_(waiting_->batch)) return std::nullopt;
     waiting_since_ = Time::max();
   }
@@ -88,7 +88,7 @@ void Reader::read() try {
   }
   if (arrivals.empty()) return;
   lock.unlock();
-  const CpuSample cpu;
+  const CpuSample cpu(workers_);
   for (Arrival& arrival : arrivals) arrival.findings = checker_.examine(arrival.batch, arrival.time);
   const double used = cpu.seconds();
   if (budget_ != nullptr && used > 0) budget_->charge(used);
@@ -118,7 +118,7 @@ void Reader::accept_with_gaps() try {
   finds_gaps_ = consumer_ && findings_.front() != nullptr;
   if (!finds_gaps_) return notify();
   if (gap_budget_ != nullptr && !gap_budget_->charge(0))
-    return gap_workers_->post_at(Clock::now() + CoreBudget::kRest, [this] { accept_with_gaps(); });
+    return gap_workers_->post_at(workers_.now() + CoreBudget::kRest, [this] { accept_with_gaps(); });
   const Findings findings = std::move(*findings_.front());
   findings_.pop();
   lock.unlock();
@@ -128,7 +128,7 @@ void Reader::accept_with_gaps() try {
   lock.lock();
   if (!consumer_) return;
   accept(findings);
-  confirm_locked(Clock::now());
+  confirm_locked(workers_.now());
   gap_workers_->post([this] { accept_with_gaps(); });
 } catch (const std::exception& error) {
   on_error_(error);
@@ -142,7 +142,7 @@ void Reader::confirm(Time now) {
 void Reader::flush(Time deadline) {
   const std::lock_guard lock(mutex_);
   confirm_locked(confirmed_at_ + kConfirmEvery);
-  if (consumer_) consumer_->flush(deadline - Clock::now());
+  if (consumer_) consumer_->flush(deadline - workers_.now());
 }
 
 void Reader::confirm_again() {

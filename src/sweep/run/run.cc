@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "sweep/check/reference_sampler.h"
+#include "sweep/run/sweep_stream.h"
 
 namespace seamgrid {
 namespace {
@@ -54,22 +55,22 @@ class Run {
     const auto client_cpu_seconds = [own_cpu, before = own_cpu()] { return own_cpu() - before; };
     ReferenceSampler sampler(start_clock(), client_cpu_seconds);
     run_clock();
-    const bool drained = wait_for_all(&StreamRun::drained);
+    const bool drained = wait_for_all(&SweepStream::drained);
     outcome_.server_cpu_seconds = servers.finish();
     outcome_.client_cpu_seconds = client_cpu_seconds();
     outcome_.reference_cpu_seconds = sampler.cpu_seconds();
     storer_.stop();
     next_store_ = Time::max();
     deleting_ = true;
-    if (store(snapshot()) && drained) wait_for_all(&StreamRun::finished);
+    if (store(snapshot()) && drained) wait_for_all(&SweepStream::finished);
     sampler.finish(kLastComparisons);
     workers_.stop();
     const Time deadline = Clock::now() + (options_.stop_requests() < 2 ? kLastCursors : Duration());
     record_lags_after_stop(Clock::now());
-    for (StreamRun& stream : streams_) {
+    for (SweepStream& stream : streams_) {
       stream.leave(deadline);
-      outcome_.checking_cpu_seconds += stream.reader().cpu_seconds();
-      outcome_.making_delays.add(stream.feeder().take_making_delays());
+      outcome_.checking_cpu_seconds += stream.runner().reader().cpu_seconds();
+      outcome_.making_delays.add(stream.runner().feeder().take_making_delays());
       const Time last = outcome_.streams.emplace_back(outcome_of(stream)).delays.last_arrival;
       outcome_.drain_seconds =
           std::max(outcome_.drain_seconds, to_seconds(last - start_) - outcome_.clocked_seconds);
@@ -83,13 +84,13 @@ class Run {
     outcome_.started_unix_s = to_seconds(std::chrono::system_clock::now().time_since_epoch() + kHeadStart);
     if (options_.seconds) planned_stop_ = start_ + from_seconds(*options_.seconds);
     std::vector<Checker*> checkers;
-    for (StreamRun& stream : streams_) {
+    for (SweepStream& stream : streams_) {
       stream.start({.name = stream.name().name,
                     .run_start = start_,
                     .kept_rounds = kKeptRounds / streams_.size(),
                     .kept_failed_shots = options_.kept_failed_shots},
                    planned_stop_);
-      checkers.push_back(&stream.checker());
+      checkers.push_back(&stream.runner().checker());
     }
     return checkers;
   }
@@ -103,12 +104,12 @@ class Run {
       deleting_ = now + kNearlyOver < planned_stop;
       tick(now);
       if (now < planned_stop) record_timeline(now);
-      if (std::ranges::all_of(streams_, &StreamRun::fed) && now + kNearlyOver < planned_stop) break;
+      if (std::ranges::all_of(streams_, &SweepStream::fed) && now + kNearlyOver < planned_stop) break;
     }
     const Time stop = std::min(now, planned_stop);
     outcome_.clocked_seconds = to_seconds(stop - start_);
-    for (StreamRun& stream : streams_) {
-      stream.stop_clock(stop);
+    for (SweepStream& stream : streams_) {
+      stream.runner().stop_clock(stop);
       outcome_.delivered_by_stop += stream.plan().users_rounds()(stream.deliveries().delivered);
     }
     draining_ = true;
@@ -116,7 +117,7 @@ class Run {
   }
 
   /// False if the user or the timeout ends the wait.
-  bool wait_for_all(bool (StreamRun::*done)() const) {
+  bool wait_for_all(bool (SweepStream::*done)() const) {
     Time last_change = Clock::now();
     uint64_t last_mark = 0;
     while (!std::ranges::all_of(streams_, done)) {
@@ -126,7 +127,7 @@ class Run {
       tick(now);
       record_lags_after_stop(now);
       uint64_t mark = 0;
-      for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
+      for (const SweepStream& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
       if (std::exchange(last_mark, mark) != mark) last_change = now;
       if (now > last_change + options_.stall_timeout) {
         log_error("giving up: the cluster has done nothing for {:.0f} s", to_seconds(options_.stall_timeout));
@@ -156,7 +157,7 @@ class Run {
 
   Snapshot snapshot() {
     Snapshot taken;
-    for (StreamRun& stream : streams_) {
+    for (SweepStream& stream : streams_) {
       if (stream.drained()) taken.drained.push_back(taken.streams.size());
       taken.streams.push_back(state_of(stream));
     }
@@ -179,12 +180,12 @@ class Run {
   void record_timeline(Time now) {
     Timeline::Sample counts{.seconds = to_seconds(now - start_)};
     for (size_t i = 0; i < streams_.size(); ++i) {
-      StreamRun& stream = streams_[i];
+      SweepStream& stream = streams_[i];
       const UsersRounds users = stream.plan().users_rounds();
       counts.due += users(stream.offers().due);
       counts.refused += users(stream.offers().refused);
       counts.delivered += users(stream.deliveries().delivered);
-      for (const auto& [lag, rounds] : stream.checker().take_recent_lags()) {
+      for (const auto& [lag, rounds] : stream.runner().checker().take_recent_lags()) {
         outcome_.timeline.add_lag(lag, rounds);
         recent_lags_.add(lag, rounds);
         if (stream.plan().entry.rate) outcome_.spikes.add(counts.seconds, i, lag);
@@ -195,20 +196,22 @@ class Run {
 
   void record_lags_after_stop(Time now) {
     for (size_t i = 0; i < streams_.size(); ++i) {
-      for (const auto& [lag, rounds] : streams_[i].checker().take_recent_lags()) {
+      for (const auto& [lag, rounds] : streams_[i].runner().checker().take_recent_lags()) {
         outcome_.lag_after_stop.add(lag, rounds);
         if (streams_[i].plan().entry.rate) outcome_.spikes.add(to_seconds(now - start_), i, lag);
       }
     }
   }
 
-  static StreamState state_of(StreamRun& stream) {
-    return {stream.offers(), stream.deliveries(), stream.on_cluster(), stream.checker().failed_shots()};
+  static StreamState state_of(SweepStream& stream) {
+    return {stream.offers(), stream.deliveries(), stream.on_cluster(),
+            stream.runner().checker().failed_shots()};
   }
 
-  static StreamOutcome outcome_of(StreamRun& stream) {
-    stream.look(Clock::now());
-    StreamOutcome outcome{state_of(stream), stream.checker().delays(), stream.ack_delays(), stream.failure()};
+  static StreamOutcome outcome_of(SweepStream& stream) {
+    stream.runner().look(Clock::now());
+    StreamOutcome outcome{state_of(stream), stream.runner().checker().delays(),
+                          stream.runner().acks().take_all(), stream.failure()};
     if (!stream.drained()) outcome.failure = "the sweep stopped waiting for the cluster";
     return outcome;
   }
@@ -217,7 +220,7 @@ class Run {
   const RunOptions& options_;
   RunWorkers workers_;
   Workers storer_{"tallies", 1};  ///< A slow disk must not hold up the streams.
-  std::deque<StreamRun> streams_;
+  std::deque<SweepStream> streams_;
   Time start_;
   std::optional<Time> planned_stop_;
   bool draining_ = false;

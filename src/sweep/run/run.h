@@ -1,7 +1,10 @@
 #pragma once
 
+#include "sweep/run/feeder.h"
 #include "sweep/run/lag_spikes.h"
-#include "sweep/run/stream_run.h"
+#include "sweep/run/run_workers.h"
+#include "sweep/run/stream_count.h"
+#include "sweep/run/stream_service.h"
 #include "sweep/run/timeline.h"
 
 namespace seamgrid {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "noise/simulated_device.h"
+#include "rounds/batch.h"
 #include "sweep/check/shot_gaps.h"
 #include "sweep/run/round_clock.h"
 #include "sweep/run/users_rounds.h"
@@ -97,6 +98,9 @@ struct StreamPlan {
     return static_cast<Round>(
         ratio ? std::min(*ratio * static_cast<double>(read - read % shot_length), kNoBound) : kNoBound);
   }
+
+  /// If no shot before it was cut short.
+  Position position_of(Round round) const { return Extent{.shot_length = shot_length}.at(round); }
 
   UsersRounds users_rounds() const { return {entry, shot_length}; }
 

@@ -71,13 +71,35 @@ Workers::Workers(const char* name, size_t threads, Priority priority)
   }
 }
 
-Workers::Workers(Workers* pool) : lane_(new Lane{pool}) {}
+Workers::Workers(Workers* pool) : loop_(pool->loop_), lane_(new Lane{pool}) {}
+
+Workers::Workers(Loop& loop) : loop_(&loop), timer_(loop.make_timer([this] { run_due_on_loop(); })) {}
 
 void Workers::post_at(Time time, Task task) {
   Workers& pool = lane_ ? *lane_->pool : *this;
-  time = std::max(time, Clock::now());
+  time = std::max(time, now());
+  if (loop_ != nullptr) {
+    if (pool.timer_ && (pool.tasks_.empty() || time < pool.tasks_.front().due)) pool.timer_->set(time);
+    return pool.add_task({time, 0, std::move(task), lane_});
+  }
   pool.posted_.push({time, 0, std::move(task), lane_});
   if (pool.next_look_.load() > time + pool.tick_) pool.ring();
+}
+
+void Workers::add_task(Timed timed) {
+  timed.order = taken_++;
+  tasks_.push_back(std::move(timed));
+  std::ranges::push_heap(tasks_, kLater);
+}
+
+void Workers::run_due_on_loop() {
+  while (!tasks_.empty() && tasks_.front().due <= now()) {
+    std::ranges::pop_heap(tasks_, kLater);
+    Timed timed = std::move(tasks_.back());
+    tasks_.pop_back();
+    run(std::move(timed));
+  }
+  if (!tasks_.empty()) timer_->set(tasks_.front().due);
 }
 
 void Workers::run(Timed timed) {
@@ -93,6 +115,7 @@ void Workers::stop() {
     const std::lock_guard none_runs(lane_->running);
     return;
   }
+  timer_.reset();
   Lock lock(mutex_);
   stopping_ = true;
   lock.unlock();
@@ -134,11 +157,7 @@ void Workers::look() {
   const bool any_awake = asleep_.size() < sleepers_.size();
   next_look_ = first_alarm() - (any_awake ? late_ : Duration());
   to_ring_ = asleep_.empty() ? nullptr : asleep_.back();
-  posted_.pop_all([this](Timed timed) {
-    timed.order = taken_++;
-    tasks_.push_back(std::move(timed));
-    std::ranges::push_heap(tasks_, kLater);
-  });
+  posted_.pop_all([this](Timed timed) { add_task(std::move(timed)); });
 }
 
 void Workers::sleep(Sleeper& self, Lock& lock) {

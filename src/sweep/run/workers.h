@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/spin_first_mutex.h"
+#include "runtime/loop.h"
 #include "runtime/mailbox.h"
 
 namespace seamgrid {
@@ -33,8 +34,13 @@ class Workers {
   Workers(const char* name, size_t threads, Priority priority = Priority::kNormal);
   /// Has no threads. Its tasks run on those of `pool`, which must outlive it, and it can be stopped alone.
   explicit Workers(Workers* pool);
+  /// Has no threads either. Its tasks run on `loop`, by that clock, and only the loop may post them.
+  explicit Workers(Loop& loop);
   ~Workers() { stop(); }
 
+  /// By the clock that its tasks fall due on.
+  Time now() const { return loop_ != nullptr ? loop_->now() : Clock::now(); }
+  bool is_on_a_loop() const { return loop_ != nullptr; }
   void post(Task task) { post_at(Time(), std::move(task)); }
   void post_at(Time time, Task task);
   /// Waits for the tasks that are running. No others will.
@@ -61,7 +67,9 @@ class Workers {
   static void run(Timed timed);
   void work(Sleeper& self, StallLog& stalls);
   void ring();
+  void run_due_on_loop();
   // These need the lock.
+  void add_task(Timed timed);
   /// Tells posters when the pool will next look, and only then takes what they have posted. A poster does the
   /// same in the other order, so one of the two sees the other.
   void look();
@@ -69,7 +77,9 @@ class Workers {
   Time alarm_for_a_sleeper() const;
   Time first_alarm() const;
 
-  const std::shared_ptr<Lane> lane_;  ///< If it has no threads. Nothing below is used then.
+  Loop* const loop_ = nullptr;        ///< Its own or its pool's.
+  const std::shared_ptr<Lane> lane_;  ///< If it has a pool. Nothing below is used then.
+  std::unique_ptr<Timer> timer_;      ///< On a loop, for the first of `tasks_`.
   const Duration tick_{};
   const Duration late_{};  ///< A task that is this late gets another thread.
   Mailbox<Timed> posted_;

@@ -1,0 +1,50 @@
+#include "job/streams/resumption.h"
+
+#include "base/pack.h"
+#include "job/policy.h"
+
+namespace seamgrid {
+
+bool has_lost_its_counts(const Cursor& saved, const std::optional<Extent>& last) try {
+  if (saved.state.empty()) return saved.position != Position();
+  if (!last || last->rounds != 0 || !last->sealed || saved.position != last->end()) return false;
+  // A producer's seal ends a shot, and moves no cursor.
+  return last->first.round_in_shot == 0 ||
+         StreamFigures::in(unpack<JobCursor>(saved.state)).checker.deliveries.position != saved.position;
+} catch (const Error&) {
+  return false;  // `figures_in` says what is wrong.
+}
+
+StreamFigures figures_in(const StreamPlan& plan, const Cursor& saved, const std::optional<Extent>& last) {
+  StreamFigures figures;
+  if (!saved.state.empty()) figures = StreamFigures::in(unpack<JobCursor>(saved.state));
+  const Position& at = saved.position;
+  if (figures.checker.deliveries.position != at ||
+      (at != (last ? last->end() : Position()) && at != plan.position_of(at.round)))
+    throw Error("someone else has moved its cursor");
+  return figures;
+}
+
+std::optional<StreamFigures> figures_in_baton(const Blob& baton, const StreamFigures& saved,
+                                              const Position& end) {
+  if (baton.size() == 0 || saved.done) return std::nullopt;
+  StreamFigures passed = StreamFigures::in(unpack<JobCursor>(baton.view()));
+  const Position at = passed.checker.deliveries.position;
+  if (at < saved.checker.deliveries.position || at > end) return std::nullopt;
+  return passed;
+}
+
+void check_end(const StreamPlan& plan, const Extent& last, const RunClock& clock, Time now) {
+  if (last.rounds == 0 && !last.sealed) throw Error("someone has closed it");
+  // Only the end of the run's time makes a generator seal a shot.
+  const std::optional<RoundClock> rounds = plan.clock(clock.start);
+  const std::optional<Time>& stop = clock.stop;
+  if (last.sealed && (!stop || (rounds ? last.end().round + 1 < rounds->due_by(*stop)
+                                       : now + 2 * JobPolicy::kClockSlack < *stop)))
+    throw Error("someone has sealed its shot");
+  if (last.first != plan.position_of(last.first.round) ||
+      (plan.shot_length != kEndless && last.shot_length != plan.shot_length))
+    throw Error("someone has added other shots to it");
+}
+
+}  // namespace seamgrid
