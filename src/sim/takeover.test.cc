@@ -42,13 +42,16 @@ struct Night {
     }
     return slow;
   }
-  /// Of any correction that came in that time, or is still awaited.
+  /// Of any correction that came in that time. A stream that got none in its second half counts it all.
   Duration worst_lag_in(Duration time) {
     for (Stream& stream : job.streams()) stream.lags.clear();
-    cluster.world.run_for(time);
+    cluster.world.run_for(time / 2);
+    std::vector<size_t> halfway;
+    for (const Stream& stream : job.streams()) halfway.push_back(stream.lags.size());
+    cluster.world.run_for(time / 2);
     Duration worst{};
-    for (const Stream& stream : job.streams())
-      worst = std::max(worst, stream.lags.empty() ? time : std::ranges::max(stream.lags));
+    for (auto count = halfway.begin(); const Stream& stream : job.streams())
+      worst = std::max(worst, stream.lags.size() == *count++ ? time : std::ranges::max(stream.lags));
     fmt::print("{} ms at worst; {} takeovers and {} hand-overs so far\n", worst / 1ms, takeovers, hand_overs);
     return worst;
   }

@@ -61,7 +61,7 @@ void Crew::on_vitals(NodeId from, const Vitals& vitals, Time now) {
   const Duration overdue = peer.vitals ? now - peer.heard_at - Policy::kBeat : Duration();
   peer.vitals = vitals;
   if (!peer.is_mate) peer.vitals->capacity *= worth_of(vitals.usual_speed);
-  peer.heard_at = now;
+  peer.heard_at = peer.stirred_at = now;
   peer.delay = vitals.echo_us ? (now - Time(microseconds(*vitals.echo_us))) / 2 : Duration();
   peer.worst_delay_s = std::max(peer.worst_delay_s,
                                 to_seconds(std::min(std::max(overdue, peer.delay), Policy::kLongestDelay)));
@@ -72,6 +72,18 @@ void Crew::on_down(NodeId node, Time now) {
   if (found == peers_.end() || !found->second.vitals) return;
   Peer& peer = found->second;
   peer = {.is_mate = peer.is_mate, .probation = next_probation(peer.probation, now - peer.back_at)};
+}
+
+void Crew::on_rounds(NodeId from, Time came_at, Time now) {
+  Time& stirred_at = peers_.at(from).stirred_at;
+  if (came_at > stirred_at && !is_silent(from, now)) stirred_at = came_at;
+}
+
+bool Crew::is_silent(NodeId node, Time now) const {
+  const Peer& peer = peers_.at(node);
+  const Duration own =
+      std::clamp(Policy::kPatiencePerDelay * from_seconds(peer.worst_delay_s), Policy::kSilence, patience_);
+  return now >= peer.stirred_at + (has_prompt_links() ? own : patience_);
 }
 
 double Crew::lateness_of(Duration delay, Duration prompt) {
@@ -357,7 +369,7 @@ Vitals Crew::vitals_for(NodeId peer, Time now) const {
 const Vitals* Crew::present(NodeId peer, Time now) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end() || !found->second.vitals) return nullptr;
-  return now < found->second.heard_at + patience_ ? &*found->second.vitals : nullptr;
+  return now < found->second.heard_at + patience_ && !is_silent(peer, now) ? &*found->second.vitals : nullptr;
 }
 
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {

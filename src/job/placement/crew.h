@@ -33,6 +33,8 @@ class Crew {
   std::vector<NodeId> peers() const;
   void on_vitals(NodeId from, const Vitals& vitals, Time now);
   void on_down(NodeId node, Time now);
+  /// Rounds of a stream that it claims came at that time. They end no silence, since they may be its heir's.
+  void on_rounds(NodeId from, Time came_at, Time now);
   struct Sample {
     Duration gap;        ///< Since the last tick.
     double streams = 0;  ///< The mean `lateness_of` their delays.
@@ -85,7 +87,9 @@ class Crew {
   }
   /// The time of its last beat.
   Time heard_at(NodeId peer) const { return peers_.at(peer).heard_at; }
-  /// Null unless the peer's beats are coming.
+  /// Neither its beats nor its rounds have come for longer than its stalls last.
+  bool is_silent(NodeId peer, Time now) const;
+  /// Null unless the peer's beats are coming, and it isn't silent.
   const Vitals* present(NodeId peer, Time now) const;
   /// Whether it may be handed streams of that run.
   bool welcomes(NodeId peer, RunTag run, Time now) const;
@@ -96,6 +100,7 @@ class Crew {
   struct Peer {
     std::optional<Vitals> vitals;  ///< Set while its link is up, from its first beat on.
     Time heard_at;
+    Time stirred_at;           ///< By its beats or its rounds.
     double worst_delay_s = 0;  ///< Of the beats that did come. It fades.
     bool is_mate = false;
     Duration delay{};  ///< One way, at its last beat.

@@ -107,6 +107,7 @@ void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
   const Time used_at = now - replica.unused;
   if ((has_grown || watch.claimants.empty()) && used_at > watch.closed_at + Policy::kClientsSpeakEvery)
     watch.progress_at = std::max(watch.progress_at, used_at);
+  if (has_grown && watch.claimants.size() == 1) crew_.on_rounds(watch.claimants.front(), used_at, now);
 }
 
 void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
@@ -239,7 +240,9 @@ std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
 
 void Takeover::bequeath(const KnownStream& stream) {
   const Blob& baton = watches_.at(stream.record.id).baton;
-  if (stream.heir && baton.size() != 0) unsent_batons_[*stream.heir].states[stream.record.id] = baton;
+  for (const std::optional<NodeId> heir : {stream.heir, stream.second_heir}) {
+    if (heir && baton.size() != 0) unsent_batons_[*heir].states[stream.record.id] = baton;
+  }
 }
 
 void Takeover::tick(Time now) {
@@ -302,8 +305,11 @@ bool Takeover::consider_doubtful(Time now) {
 
 bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   const Time last = last_progress(stream.record.id, watch);
-  const Duration patience =
-      std::max(crew_.patience(), stream.has_started || !watch.heir ? Duration() : Policy::kWhileOpening);
+  const bool is_orphan = !watch.claimants.empty() && std::ranges::all_of(watch.claimants, [&](NodeId node) {
+    return crew_.is_silent(node, now);
+  });
+  const Duration patience = std::max(is_orphan ? Policy::kSilence : crew_.patience(),
+                                     stream.has_started || !watch.heir ? Duration() : Policy::kWhileOpening);
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
                      (now >= last + patience || (watch.claimants.empty() && last <= watch.closed_at));
   if (now < last + patience) next_vote_ = std::min(next_vote_, last + patience);
@@ -408,7 +414,10 @@ void Takeover::name_second_heirs(const std::vector<KnownStream*>& held, std::map
       best = std::min(
           best, {(bequeathed[node] + more[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
     }
-    streams_.have_new_claims |= std::exchange(stream->second_heir, best.second) != best.second;
+    if (std::exchange(stream->second_heir, best.second) != best.second) {
+      streams_.have_new_claims = true;
+      bequeath(*stream);
+    }
     if (best.second) more[*best.second] += stream->work;
   }
 }

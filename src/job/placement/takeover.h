@@ -53,8 +53,9 @@ class Takeover {
   void on_down(NodeId node, Time now);
   /// A share has something to tell that can't wait for the next beat.
   void look_at_shares();
-  /// Call it every `kTick`.
+  /// Call it every `kTick`, and at once if it `has_news`.
   void tick(Time now);
+  bool has_news() const { return has_news_; }
 
   Health health() const { return crew_.health(); }
   bool is_slow() const {
@@ -103,7 +104,7 @@ class Takeover {
   Duration turns_before(const KnownStream& stream, const Watch& watch, Time now) const;
   /// Returns the sum of its clocked streams' lateness, and their number.
   std::pair<double, size_t> look_at(FollowedRun& run);
-  /// Its heir gets its spare baton with the next beat.
+  /// Its heirs get its spare baton with the next beat.
   void bequeath(const KnownStream& stream);
   void name_heirs(Time now);
   /// `bequeathed` is the work that each first heir gets.

@@ -69,6 +69,37 @@ TEST_F(FiveMachines, PassThemOnWhenAnHeirHasDied) {
   EXPECT_EQ(spares_used, orphans);
 }
 
+TEST_F(FiveMachines, HaveThemTooWhenTheHeirDiesAtOnce) {
+  const size_t orphans = streams_on(2);
+  for (const auto& [stream, since] : machines[2].held)
+    machines[2].untold.spare_batons[stream] = Blob(Bytes{1});
+  run_for(2 * Policy::kBeat);
+  kill(2);
+  kill(3);
+  run_for(30ms);
+  EXPECT_EQ(spares_used, orphans);
+}
+
+TEST_F(FiveMachines, WaitLongerForOneThatHasLatelyStalled) {
+  machines[2].stopped_in_100_ms = 60ms;
+  run_for(300ms);
+  machines[2].stopped_in_100_ms = 100ms;
+  run_for(Policy::kSilence);
+  machines[2].stopped_in_100_ms = {};
+  run_for(Policy::kPatience);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST_F(FiveMachines, TakeNoSlowStreamFromOneWhoseOtherRoundsStillCome) {
+  const StreamId fast = streams[machines[2].held.begin()->first].id;
+  machines[2].stopped_in_100_ms = 100ms;
+  for (Round committed = 1; committed <= 18; ++committed) {
+    for (const NodeId id : {0, 1, 3, 4}) machines[id].takeover->on_replica(fast, {committed}, loop.now());
+    run_for(10ms);
+  }
+  EXPECT_EQ(takeovers, 0);
+}
+
 TEST_F(FiveMachines, ShunNoneOfThreeSurvivors) {
   kill(3);
   kill(4);
@@ -81,7 +112,7 @@ TEST_F(FiveMachines, TakeTheStreamsOfTwoThatFallSilentWithOneBidForEach) {
   const size_t orphans = streams_on(2) + streams_on(3);
   kill(2, /*closes_links=*/false);
   kill(3, /*closes_links=*/false);
-  run_for(Policy::kPatience + Policy::kBeat + 3 * Policy::kTick);
+  run_for(Policy::kSilence + Policy::kBeat + 3 * Policy::kTick);
   EXPECT_TRUE(are_all_served());
   EXPECT_EQ(takeovers, orphans);
 }

@@ -20,6 +20,9 @@ struct TakeoverPolicy {
   /// A stream that has shown no progress for this long may be taken, and a generator that has sent no beat
   /// for as long is away.
   static constexpr Duration kPatience = Ms(250);
+  /// One that sends neither beats nor rounds is away sooner, unless its own beats have lately been delayed.
+  /// journal/decisions/short-gaps.md.
+  static constexpr Duration kSilence = Ms(120);
   /// On full links, beats wait behind rounds, and each takeover adds more. So both take this many times the
   /// worst recent delay of most peers' beats, if that is longer.
   /// journal/bugs/log/bug-a_power_loss_starts_no_storm_of_takeovers.md.
@@ -38,8 +41,8 @@ struct TakeoverPolicy {
   static constexpr Duration kWhileOpening = Ms(2000);
   static constexpr Duration kNameHeirsEvery = Ms(500);
   static constexpr Duration kRestPerHeir = Ms(1);
-  /// A stream's heir is sent a baton this often, since all that follows it would be decoded again. With many
-  /// streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
+  /// A stream's heirs are sent a baton this often, since all that follows it would be decoded again. With
+  /// many streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
   static constexpr Duration kBatonEvery = Ms(100);
   static constexpr Duration kRestPerBaton = Ms(1);
   static constexpr Duration kCursorAge = Ms(1000);
@@ -170,6 +173,7 @@ struct TakeoverPolicy {
                 kLate.plus < kFarBehind.plus && kOfferLifetime < kPromiseLifetime);
   static_assert(2 * kClearOfWindow + kLongestDrain < kOfferLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
+  static_assert(2 * kBeat < kSilence && kSilence < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
