@@ -321,11 +321,16 @@ void Writer::release_marks(Time now) {
 }
 
 void Writer::choose_holders(Time now) {
-  if (!holders_.is_choice_due(commit_, now)) return;
+  // A reader gets the bytes anyway, so once it is prompt again, one other replica can do without.
+  const bool takes_quickest =
+      holders_.is_everyone() || std::ranges::any_of(followers_, [&](const Follower& each) {
+        return each.held >= commit_ && contains(readers_, each.node) && !holders_.has(each.node);
+      });
+  if (!holders_.is_choice_due(commit_, now) && (holders_.is_everyone() || !takes_quickest)) return;
   std::vector<NodeId> candidates;
   for (const Follower& follower : followers_) {
     const bool is_prompt = follower.held && !follower.paused && !follower.is_full;
-    if (holders_.is_everyone() ? follower.held >= commit_ : is_prompt) candidates.push_back(follower.node);
+    if (takes_quickest ? follower.held >= commit_ : is_prompt) candidates.push_back(follower.node);
   }
   holders_.choose(std::move(candidates), followers_.size(), readers_, now);
   release_marks(now);

@@ -35,6 +35,7 @@ void Cluster::finish_move(StreamId stream, uint64_t version) {
   world.count("stream moved");
   found->second = {++revision, found->second.moving_to, {}, found->second.token};
   announce();
+  after_move();
 }
 
 void Cluster::delete_stream(StreamId stream) {

@@ -13,6 +13,10 @@ enum class Bug : uint8_t {
   kAcknowledgeBeforeSync,
   kSkipFence,     ///< A replica answers a Prepare without remembering it.
   kTrustOldDisk,  ///< A replica votes after a restart, whatever its peers would have said.
+  // With thin entries.
+  kThinTail,        ///< A replica takes an uncommitted entry without its bytes, and counts.
+  kVotesWhileThin,  ///< A replica with an empty disk votes once it has copied its peers' marks.
+  kMovesWhileThin,  ///< A replica neither fetches its bytes for a move, nor says that it lacks them.
 };
 
 class Cluster;
@@ -92,6 +96,10 @@ class Node final : public Host {
   /// `action`, for this run only.
   std::function<void()> in_this_run(std::function<void()> action);
   void read(StreamId stream);
+  /// For `Bug::kVotesWhileThin`: the replica takes its peers for empty, and so votes without their bytes. But
+  /// it gets no request until it has all their entries.
+  void hide_log(RecoveryResponse& response);
+  bool lacks_hidden_log(StreamId stream) const;
 
   Cluster& cluster_;
   World& world_;
@@ -104,6 +112,7 @@ class Node final : public Host {
   std::map<StreamId, Reader> readers_;
   std::map<NodeId, Time> links_free_at_;
   std::map<std::pair<Endpoint, StreamId>, Epoch> unrecorded_prepares_;
+  std::map<StreamId, Index> hidden_ends_;
 };
 
 struct ClusterOptions {
@@ -142,6 +151,7 @@ class Cluster {
   std::map<StreamId, Placement> catalog;
   std::map<StreamId, Checker> checkers;
   std::map<Endpoint, std::function<void(NodeId, const Reply&)>> clients;
+  std::function<void()> after_move = [] {};
   uint64_t peer_messages = 0;  ///< Heartbeats aside.
 
  private:

@@ -42,6 +42,8 @@ void count_peer_message(World& world, const PeerMessage& message) {
     world.count(copy->trimmed && copy->after.mark.index > 0 ? "copy from a trimmed log" : "copy");
     if (copy->after.mark.index + copy->entries.size() < copy->summary.end.index)
       world.count("copy in pieces");
+    if (std::ranges::any_of(copy->entries, [](const Entry& entry) { return entry.omitted.has_value(); }))
+      world.count("copy with thin entries");
   } else if (const auto* response = std::get_if<RecoveryResponse>(&message)) {
     world.count("recovery response");
     if (response->summary.standing == Standing::kLost) world.count("response of a lost replica");
@@ -61,9 +63,19 @@ void count_reply(World& world, const Reply& reply) {
     if (!promise->tail.empty()) world.count("promise with a tail");
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
     if (appended->missing) world.count("gap");
+    if (appended->lacks_bytes) world.count("thin replica in a move");
     if (const auto& refused = appended->refused ? appended->refused : appended->full)
       world.count("refused: " + refused->bound);
   }
+}
+
+void strip_tail(Append& append) {
+  Mark mark = append.after;
+  for (Entry& entry : append.entries) {
+    const Mark before = std::exchange(mark, mark.after(entry));
+    if (!entry.omitted && entry.batch.extent.rounds != 0) entry = without_bytes(entry, before, mark);
+  }
+  append.commit = std::max(append.commit, mark.index);
 }
 
 PeerMessage without_resumption(PeerMessage message) {
@@ -207,7 +219,23 @@ bool Node::has_read_all(StreamId stream) const {
   return reader != readers_.end() && reader->second.reached.round == service->view(stream)->committed.round;
 }
 
+void Node::hide_log(RecoveryResponse& response) {
+  if (response.summary.standing != Standing::kVoter || service->entry_counts(response.stream).taken != 0)
+    return;
+  Summary& summary = response.summary;
+  hidden_ends_[response.stream] = std::max(hidden_ends_[response.stream], summary.end.index);
+  summary = {summary.placement, summary.standing, summary.incarnations, summary.promised};
+}
+
+bool Node::lacks_hidden_log(StreamId stream) const {
+  return hidden_ends_.contains(stream) && service->entry_counts(stream).taken < hidden_ends_.at(stream);
+}
+
 void Node::receive(Endpoint client, Request request) {
+  if (lacks_hidden_log(request.stream)) return;
+  if (auto* append = std::get_if<Append>(&request.body);
+      append && id_ == 0 && cluster_.options.bug == Bug::kThinTail)
+    strip_tail(*append);
   if (const auto* append = std::get_if<Append>(&request.body)) {
     for (const Entry& entry : append->entries) {
       bytes_received += entry.batch.defects.size();
@@ -245,6 +273,9 @@ void Node::send_to_client(ClientId client, const Reply& sent) {
     }
     if (auto* promise = std::get_if<Promise>(&reply.body)) promise->epoch = asked->second;
   }
+  if (auto* appended = std::get_if<Appended>(&reply.body);
+      appended && cluster_.options.bug == Bug::kMovesWhileThin)
+    appended->lacks_bytes = false;
   count_reply(world_, reply);
   world_.transmit(id_, client, [this, client, reply] {
     if (const auto found = cluster_.clients.find(client); found != cluster_.clients.end())
@@ -257,6 +288,11 @@ void Node::receive(NodeId peer, PeerMessage message) {
     if (auto* hello = std::get_if<Hello>(&message)) hello->yours = {};
     if (std::holds_alternative<RecoveryResponse>(message)) return;
   }
+  if (auto* response = std::get_if<RecoveryResponse>(&message);
+      response && cluster_.options.bug == Bug::kVotesWhileThin)
+    hide_log(*response);
+  if (const auto* request = std::get_if<Request>(&message); request && lacks_hidden_log(request->stream))
+    return;
   const auto* const hello = std::get_if<Hello>(&message);
   if (hello && !contains(saved_cluster.members, peer)) return service->receive_from_stranger(peer, *hello);
   service->receive_from_peer(peer, message);
@@ -271,6 +307,11 @@ void Node::send_to_peer(NodeId node, const PeerMessage& message) {
     return world_.after(
         0s, in_this_run([this, node, nothing_new] { service->receive_from_peer(node, nothing_new); }));
   }
+  if (const auto* fetch = std::get_if<Fetch>(&message);
+      fetch && cluster_.options.bug == Bug::kMovesWhileThin &&
+      fetch->from < service->entry_counts(fetch->stream).committed &&
+      !service->placement(fetch->stream).moving_to.empty())
+    return;
   count_peer_message(world_, message);
   cluster_.peer_messages += std::holds_alternative<Hello>(message) ? 0 : 1;
   const auto transmit = [&cluster = cluster_, id = id_, node, message = carried(world_, message)] {

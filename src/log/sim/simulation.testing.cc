@@ -49,6 +49,10 @@ class Simulation {
     world_.mishap = std::array{0.0, 0.002, 0.02, 0.06}[world_.below(4)];
     const double fault_chance = std::array{0.003, 0.01, 0.03}[world_.below(3)];
     for (int i = 0; i < 3; ++i) add_stream();
+    if (options_.checks_disks)
+      cluster_.after_move = [this] { require_bytes_on_majority(cluster_, faults_.forgetful()); };
+    // A reader fetches the bytes that its replica lacks, and so would hide their absence.
+    for (Node& node : cluster_.nodes) node.reads = !options_.sends_thin || world_.chance(0.2);
     for (const Time end = world_.now() + kFaultsLast; world_.now() < end;
          world_.run_for(world_.between(0s, 10ms))) {
       if (world_.chance(fault_chance)) faults_.strike();
@@ -60,7 +64,9 @@ class Simulation {
     world_.mishap = 0;
     await("the nodes to recover", [&] { return faults_.are_over(); });
     if (options_.checks_disks) require_bytes_on_majority(cluster_);
+    for (Node& node : cluster_.nodes) node.reads = true;
     finish_clients();
+    cluster_.after_move = [] {};
     outlast_faults();
     close_streams();
     check_rest();
