@@ -32,6 +32,13 @@ One build, with the old rule switched on and off, and one seed. Bytes are shares
 **The lags show no gain.** The simulator's loops and loopback are free, so it shows the bytes and not their price. That the real links' 10 MB/s were relays is an inference: borrowed units use such links too.
 A node whose backlog is on one connection alone still looks like a slow link, and may be relayed to.
 
+### An excuse that never ended
+
+A lag is put down to a backlog for 3 s after any moment at which most links take 8 ms or more. A client that is that far away, or on a full machine, renewed the excuse for ever.
+So if its majority needed a node whose link lost the rounds, its streams waited for good. `RoundsTakeADetourToASlowNodeThatTheMajorityNeeds` showed that under load, and was at first made to run alone, which hid the fault.
+
+Now nothing excuses a node that has been late, though talking, for 6 s. The trial still decides whether a relay is quicker. The stories of `LateMachine` relay nothing, as before, and the test runs beside others again.
+
 ### Copies of rounds that were on their way
 
 Without relays, a stall of 1 s still made replicas copy up to a tenth of the needed bytes, over the links that had the backlog. Three seeds, and each row adds a change:

@@ -17,10 +17,7 @@ from runner.suites import SUITES, Entry, build_and_list
 FAILURES = ROOT / "build" / "test-failures"
 LATEST_COSTS = ROOT / "build" / "test-costs.tsv"
 TIME_LIMIT_S = 1800  # Only so that a hang ends with its log.
-RUNS_ALONE = (
-    "GridOf288Units",  # Each of these takes tens of GB, and the queue counts only cores.
-    "RoundsTakeADetour",  # A client takes no detour while all its links are slow, as on a full machine.
-)
+RUNS_ALONE = "GridOf288Units"  # Each of these takes tens of GB, and the queue counts only cores.
 SLOWEST_SHOWN = 20
 LOG_LINES_SHOWN = 60
 # Ports and process ids are reused within seconds. With its own, no entry meets another's node or signal.
@@ -60,12 +57,11 @@ def write_queue(folders: dict[Path, Entry], costs: Costs, scratch: Path) -> None
         (folder / "entry.json").write_text(json.dumps(spec).replace("{folder}", str(folder)))
         folder.chmod(0o1777)
         cost = costs.expected(entry.name)
-        is_alone = any(word in entry.name for word in RUNS_ALONE)
         words = " ".join(f"[[{word}]]" for word in (*launcher, folder))
         lines += [
             f"add_test({entry.name} {words})",
             f"set_tests_properties({entry.name} PROPERTIES COST {cost.seconds} PROCESSORS {cost.slots}",
-            f"  RUN_SERIAL {is_alone} TIMEOUT {TIME_LIMIT_S} WORKING_DIRECTORY [[{ROOT}]])",
+            f"  RUN_SERIAL {RUNS_ALONE in entry.name} TIMEOUT {TIME_LIMIT_S} WORKING_DIRECTORY [[{ROOT}]])",
         ]
     (scratch / "CTestTestfile.cmake").write_text("\n".join(lines) + "\n")
 

@@ -59,7 +59,9 @@ bool ClusterView::review(Time now) {
     // A relay would win any race against a backlog, and only add to the load that made it.
     if (!may_relay || !detector_.is_lively(id, now)) node.drains_until = now + kLongestDrain;
     if (!suspect) node.drains_until = now;
-    const bool lags = suspect && now >= std::max(node.drains_until, all_drain_until_);
+    if (!suspect || !detector_.is_lively(id, now)) node.late_since = now;
+    const bool lags = suspect && now >= std::min(std::max(node.drains_until, all_drain_until_),
+                                                 node.late_since + kLongestExcuse);
     node.has_trial_won = lags && (node.has_trial_won || (node.trial && now >= node.trial->wins_at));
     if (node.has_trial_won) node.relayed_until = now + kRelayFor;
     node.is_relayed = now < node.relayed_until;

@@ -25,6 +25,8 @@ constexpr Duration kRelayFor = milliseconds(300);
 constexpr Duration kRelayMustGain = milliseconds(10);
 /// The longest that a backlog excuses a lag.
 constexpr Duration kLongestDrain = milliseconds(3000);
+/// Nothing excuses it for longer, while the node talks. The other links may be slow for good.
+constexpr Duration kLongestExcuse = 2 * kLongestDrain;
 
 /// A whole segment may stay undelivered for this long, and twice the stream's usual wait.
 constexpr Duration kLeastTimeout = milliseconds(50);
@@ -135,6 +137,7 @@ class ClusterView {
     bool is_relayed = false;
     Time relayed_until;
     Time drains_until;           ///< Until then its lag is put down to the backlog that a stall has left.
+    Time late_since;             ///< It has been suspect, though lively, ever since.
     std::optional<Trial> trial;  ///< Until a ping is answered.
     bool has_trial_won = false;  ///< The last to be decided since it began to lag.
     Time trusted_from;

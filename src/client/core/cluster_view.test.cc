@@ -119,6 +119,19 @@ TEST_F(ClusterViewTest, OnlyAReplicaThatAQuorumNeedsIsRelayedToAndItOutlastsTheL
   EXPECT_FALSE(view.relay_for(0, 7, needs_it));
 }
 
+TEST_F(ClusterViewTest, ALastingLagIsRelayedThoughTheOtherLinksAreSlowToo) {
+  talking = true;
+  const roundlog::Placement needs_it{.replicas = {0, 1, 2}};
+  run(1s, 20ms, 20ms);
+  run(routing::kLongestDrain, 1s, 20ms);
+  EXPECT_FALSE(view.relay_for(0, 7, needs_it));
+  run(routing::kLongestExcuse, 1s, 20ms);
+  ASSERT_EQ(view.relay_for(0, 7, needs_it), 1);
+  view.on_trial_answered(0, view.take_trial(0, now).value(), now + 25ms);
+  run(100ms, 2s, 20ms);
+  EXPECT_TRUE(view.is_relay_quicker(0));
+}
+
 TEST_F(ClusterViewTest, ANodeThatIsLateByAnyWayIsNotRelayedTo) {
   run(1s, 2ms, 2ms);
   run(50ms, kSilent, 2ms);
