@@ -16,14 +16,14 @@ def test_random_restores_mix_and_lose_nothing(tmp_path: Path) -> None:
     assert play_schedules(tmp_path, [1, 2], jobs=2, changes_machines=False) == []
 
 
-def ledger_with_old_disks(old: list[int], running: set[int]) -> Ledger:
+def ledger_with_old_disks(old: list[int], running: set[int], *, rebooted: bool = True) -> Ledger:
     """The copies were made before nodes 0 and 1 saved three shots and a cursor, while node 2 was away."""
     ledger = Ledger([0, 1, 2])
     copies = {node: ledger.copy(node) for node in old}
     ledger.acknowledge([*SHOTS, Cursor(7, 1)], {0, 1})
     ledger.rest({0, 1}, frozenset())
     for node, copy in copies.items():
-        ledger.put(node, copy)
+        ledger.put(node, copy, leaves_no_trace=rebooted)
     ledger.note_running(running)
     return ledger
 
@@ -54,12 +54,21 @@ def test_the_ledger_excuses_an_old_disk_only_if_no_running_peer_knows() -> None:
     assert verdicts(ledger_with_old_disks([0], {0, 1}), None) == ["lost"]
 
 
+def test_the_ledger_excuses_no_old_disk_without_a_reboot() -> None:
+    assert verdicts(ledger_with_old_disks([0], {0, 2}, rebooted=False), None) == ["lost"]
+
+
+def test_only_a_loss_from_every_holder_that_no_peer_can_see_may_be_silent() -> None:
+    assert verdicts(ledger_with_old_disks([0, 1], {0, 1, 2}, rebooted=False), None) == []
+    assert verdicts(ledger_with_old_disks([0, 1], {0, 1}, rebooted=False), None) == ["silent"]
+
+
 def test_the_exception_excuses_nothing_that_the_old_disk_holds() -> None:
     ledger = Ledger([0, 1, 2])
     ledger.acknowledge(SHOTS[:2], {0, 1})
     copy = ledger.copy(0)
     ledger.acknowledge(SHOTS[2:], {0, 1})
-    ledger.put(0, copy)
+    ledger.put(0, copy, leaves_no_trace=True)
     ledger.note_running({0, 2})
     assert verdicts(ledger, Contents(0, b"", 2, SHOTS[:2])) == []
     assert verdicts(ledger, Contents(0, b"", 1, SHOTS[:1])) == ["lost"]

@@ -8,7 +8,7 @@ from pathlib import Path
 from faults.checker import check
 from faults.hosts import Namespaces, isolate
 from faults.record import read_record
-from faults.restores import play_schedules
+from faults.restores import OLD_DISKS, play_schedules
 from faults.runner import LOAD, run_faults, watch
 from faults.scenarios import FAULTS
 from faults.summary import print_summary
@@ -29,6 +29,8 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--replicas", type=int)
     run.add_argument("--racks", action="store_true", help="harm whole racks, of two nodes each")
     run.add_argument("--all_threads", action="store_true", help="give nodes threads for sockets and the pool")
+    run.add_argument("--resume_all", action="store_true", help='set resume = "all"; roll-back then reboots')
+    run.add_argument("--count_copies", action="store_true", help="check the disks after each fault")
     watching = verbs.add_parser("watch", help="record traffic on a cluster that you harm yourself")
     watching.add_argument("--cluster", type=Path, required=True)
     watching.add_argument("--seconds", type=float, default=300)
@@ -44,6 +46,7 @@ def _parser() -> argparse.ArgumentParser:
     restoring.add_argument(
         "--change_machines", action="store_true", help="add or replace some in mid-schedule"
     )
+    restoring.add_argument("--old_disks", choices=OLD_DISKS, default="copied", help="how they come back")
     for verb in (run, watching, soaking, restoring):
         verb.add_argument("--out", type=Path, required=True, help="a new directory for the record and logs")
     verbs.add_parser("check", help="judge a record again").add_argument("record", type=Path)
@@ -71,6 +74,8 @@ def _record(args: argparse.Namespace) -> Path:
         all_threads=args.all_threads,
         racks=args.racks,
         rich_jobs=True,
+        resumes_with_all=args.resume_all,
+        counts_copies=args.count_copies,
         **load,
     )
 
@@ -87,7 +92,11 @@ def main() -> None:
     elif args.verb == "restores":
         seeds = range(args.seeds[0], args.seeds[1] + 1)
         broken = play_schedules(
-            args.out.resolve(), seeds, jobs=args.jobs, changes_machines=args.change_machines
+            args.out.resolve(),
+            seeds,
+            jobs=args.jobs,
+            changes_machines=args.change_machines,
+            old_disks=args.old_disks,
         )
     else:
         folder = _record(args)

@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import subprocess
 from pathlib import Path
 
 #: The folder of each, in a node's directory.
@@ -15,6 +16,10 @@ def _written_files(part: Path) -> list[tuple[Path, int]]:
     return [(file, length) for file in files if (length := len(file.read_bytes().rstrip(b"\0")))]
 
 
+def copy_directory(source: Path, target: Path) -> None:
+    subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)
+
+
 def empty(part: Path, _old: Path, _rng: random.Random) -> None:
     shutil.rmtree(part)
 
@@ -22,6 +27,14 @@ def empty(part: Path, _old: Path, _rng: random.Random) -> None:
 def old(part: Path, old_copy: Path, _rng: random.Random) -> None:
     shutil.rmtree(part)
     shutil.copytree(old_copy, part)
+
+
+def rolled_back(disk: Path, snapshot: Path) -> None:
+    """As a whole disk goes back: nothing shows that the files are copies."""
+    shutil.rmtree(disk, ignore_errors=True)
+    copy_directory(snapshot, disk)
+    for segment in disk.glob("journal/*.segment"):
+        segment.touch()
 
 
 def truncated(part: Path, _old: Path, rng: random.Random) -> None:

@@ -40,6 +40,8 @@ class Ledger:
         # Since the cluster was last whole:
         self.harmed: set[int] = set()
         self._after_harm: set[Fact] = set()
+        self._traceless: set[int] = set()
+        self._all_agree = False  # All run, and nothing shows that a majority of them went back.
         self.could_not_tell = False  #: The one exception in docs/internals/log.md has arisen.
 
     @property
@@ -68,12 +70,15 @@ class Ledger:
     def copy(self, node: int) -> Disk:
         return replace(self.disks[node], copied_at=self._rests)
 
-    def put(self, node: int, disk: Disk) -> None:
+    def put(self, node: int, disk: Disk, *, leaves_no_trace: bool = False) -> None:
+        """Only a rollback across a reboot leaves no trace. Any other old disk waits for all nodes."""
         self.disks[node] = disk
+        self._traceless |= {node} if leaves_no_trace else set()
         self.harmed.add(node)
+        self._all_agree = False
 
     def note_running(self, running: set[int]) -> None:
-        """The exception arises if old disks that no running peer knows to be old complete a majority."""
+        """The exception arises if traceless old disks that no running peer knows of complete a majority."""
 
         def passes_for_intact(node: int) -> bool:
             copied_at = self.disks[node].copied_at
@@ -81,7 +86,9 @@ class Ledger:
             return copied_at is not None and max(heard, default=0) <= copied_at
 
         intact = len(running - self.harmed)
-        self.could_not_tell |= intact < self.majority <= intact + sum(map(passes_for_intact, running))
+        unseen = sum(map(passes_for_intact, running & self._traceless))
+        self.could_not_tell |= intact < self.majority <= intact + unseen
+        self._all_agree |= running == set(self.disks) and all(map(passes_for_intact, self.harmed))
 
     def _is_on_a_majority(self, fact: Fact) -> bool:
         return sum(fact in disk.holds for disk in self.disks.values()) >= self.majority
@@ -113,9 +120,10 @@ class Ledger:
             yield f"lost: {what}, with a minority of disks harmed"
         elif holders := [node for node, disk in self.disks.items() if disk.holds & lost]:
             yield f"lost: {what}, though the disks of {holders} held some"
-        elif not was_announced:
+        elif not was_announced and (not self._all_agree or lost & self._after_harm):
             yield f"silent: {what}, and `recover` didn't name the stream"
 
     def note_whole(self) -> None:
         self.harmed, self._after_harm, self.could_not_tell = set(), set(), False
+        self._traceless = set()
         self.disks = {node: replace(disk, copied_at=None) for node, disk in self.disks.items()}

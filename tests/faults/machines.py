@@ -47,10 +47,11 @@ class Machines(Cluster):
         units: int = 2,
         all_threads: bool = False,
         racks: bool = False,
+        resumes_with_all: bool = False,
     ) -> None:
         """With `racks`, there are `size` racks of two nodes, and each stream has a copy in each."""
         super().__init__(directory)
-        self.hosts = hosts
+        self.hosts, self.resumes_with_all = hosts, resumes_with_all
         self.members = list(range(2 * size if racks else size))
         self._racks = size if racks else None
         replicas = replicas or self._racks
@@ -64,6 +65,7 @@ class Machines(Cluster):
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
         lines += ['credentials = "credentials"'] * hosts.needs_credentials
         lines += [f"replicas = {replicas}"] * bool(replicas)
+        lines += ['resume = "all"'] * resumes_with_all
         self.file.write_text("\n".join([*lines, "[limits]", f"seal_after_s = {SEAL_AFTER_S}", ""]))
         if hosts.needs_credentials:
             self.run("credentials")

@@ -21,13 +21,16 @@ class Census:
     short: list[str] = field(default_factory=list)  # The batches that are on no majority.
 
 
-def count_copies(holdings: dict[int, str]) -> Census:
-    """`holdings` is what `log_holdings` printed for each node. One that is left out holds nothing."""
+def count_copies(holdings: dict[int, str], acknowledged: dict[int, int] | None = None) -> Census:
+    """`holdings` is what `log_holdings` printed for each node. One that is left out holds nothing.
+
+    The streams in `acknowledged` must also have so many rounds, whatever the disks know to be committed.
+    """
     streams: dict[tuple[int, int], dict[int, dict[str, Any]]] = defaultdict(dict)
     for node, text in holdings.items():
         for copy in map(json.loads, text.splitlines()):
             streams[copy["stream"], copy["token"]][node] = copy
-    census = Census()
+    census, reached = Census(), Counter[int]()
     for (stream, _), copies in streams.items():
         replicas = max(copies.values(), key=lambda copy: copy["placement"])["replicas"]
         needed_from = max(copy["needed_from"] for copy in copies.values())
@@ -38,6 +41,11 @@ def count_copies(holdings: dict[int, str]) -> Census:
             census.copies[held[mark]] += 1
             if 2 * held[mark] <= len(replicas):
                 census.short.append(f"stream {stream}, before round {end}: {held[mark]} of {len(replicas)}")
+        safe = [e["end"] for _, e in entries if 2 * held[e["hash"]] > len(replicas)]
+        reached[stream] = max([needed_from, *safe])
+    for stream, rounds in (acknowledged or {}).items():
+        if reached[stream] < rounds:
+            census.short.append(f"stream {stream}: a majority has {reached[stream]} of its {rounds} rounds")
     return census
 
 

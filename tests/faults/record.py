@@ -21,6 +21,7 @@ that the cluster may have seen and nothing that it didn't say, wherever the clie
 | fault, mended, whole | runner | `name` |
 | majority_lost, majority_back | runner | |
 | job | runner | `state`, `failure`, `moves`, `changes`; `counts` and `rounds`, also `undisturbed_` |
+| copies | runner | `copies`: how many batches have each number of them; `streams`, `job_streams` |
 | problem | runner | `promise`, `message` |
 """
 

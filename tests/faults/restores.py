@@ -5,7 +5,6 @@ import json
 import random
 import shutil
 import signal
-import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterable
@@ -13,29 +12,29 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults import tagged_clients
+from faults.disk_harm import copy_directory, rolled_back
 from faults.hosts import Loopback
 from faults.ledger import Cursor, Disk, Ledger
 from faults.machines import Machines, pause, send
 from faults.tagged_clients import Client, Tag, stream_name
 from faults.traffic import TIMEOUT_S, Stuck, expect
+from reboots import reboot
 
 _REST_S = 1.5
 #: How long a client tries when the cluster needn't serve.
 _TRY_S = 2.5
-
-
-def _copy_directory(source: Path, target: Path) -> None:
-    subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)
+#: How an old disk comes back: as copied files, as a snapshot, or as a snapshot on a rebooted machine.
+OLD_DISKS = ("copied", "rolled_back", "rebooted")
 
 
 class Schedule:
     """Its steps depend on the seed alone, not on what the cluster does."""
 
-    def __init__(self, directory: Path, seed: int, *, changes_machines: bool) -> None:
+    def __init__(self, directory: Path, seed: int, *, changes_machines: bool, old_disks: str) -> None:
         directory.mkdir(parents=True)
         self.violations: list[str] = []
         self.counts: Counter[str] = Counter()
-        self._changes_machines = changes_machines
+        self._changes_machines, self._old_disks = changes_machines, old_disks
         self._rng = random.Random(seed)
         size = self._rng.choice([3, 3, 5])
         self._machines = Machines(directory, Loopback(directory), replicas=None, size=size, units=1)
@@ -183,7 +182,7 @@ class Schedule:
         pause(frozen)
         for node in nodes:
             copy = self._machines.hosts.disk(node) / f"copy{next(self._serials)}"
-            _copy_directory(self._machines.data(node), copy)
+            copy_directory(self._machines.data(node), copy)
             self._copies[node].append((copy, self._ledger.copy(node)))
             self._tell(f"{copy.name} of node {node}")
         send(frozen, signal.SIGCONT)
@@ -218,9 +217,14 @@ class Schedule:
             if harm == "foreign":
                 source, self._on_foreign_disk = self._foreign[node], [node]
             shutil.rmtree(self._machines.data(node), ignore_errors=True)
-            if source:
-                _copy_directory(source, self._machines.data(node))
-            self._ledger.put(node, disk)
+            if harm == "old" and self._old_disks != "copied":
+                harm = self._old_disks
+                rolled_back(self._machines.data(node), source or Path())
+            elif source:
+                copy_directory(source, self._machines.data(node))
+            if harm == "rebooted":
+                reboot(self._machines.data(node))
+            self._ledger.put(node, disk, leaves_no_trace=harm == "rebooted")
             self._tell(f"node {node} gets a disk that is {harm}: {source and source.name}")
             self.counts[f"{harm} disks"] += 1
 
@@ -312,11 +316,15 @@ class Schedule:
         ledger.note_whole()
 
 
-def play_schedules(directory: Path, seeds: Iterable[int], *, jobs: int, changes_machines: bool) -> list[str]:
+def play_schedules(
+    directory: Path, seeds: Iterable[int], *, jobs: int, changes_machines: bool, old_disks: str = "copied"
+) -> list[str]:
     """Returns the violations. The story and the nodes' logs of each schedule stay in a folder."""
 
     def play(seed: int) -> Schedule:
-        schedule = Schedule(directory / f"seed{seed}", seed, changes_machines=changes_machines)
+        schedule = Schedule(
+            directory / f"seed{seed}", seed, changes_machines=changes_machines, old_disks=old_disks
+        )
         schedule.play()
         schedule.violations = [f"seed {seed}: {violation}" for violation in schedule.violations]
         print(*schedule.violations or [f"seed {seed}: passed"], sep="\n", flush=True)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from faults.check_disks import check_disks
 from faults.hosts import Loopback
 from faults.machines import Machines
 from faults.scenarios import Fault, Scene, supersede
@@ -61,9 +62,18 @@ def run_faults(
     all_threads: bool = False,
     racks: bool = False,
     rich_jobs: bool = False,
+    resumes_with_all: bool = False,
+    counts_copies: bool = False,
 ) -> Path:
     """Inflicts each fault in turn on one cluster. Returns the record's folder."""
-    machines = Machines(hosts.directory, hosts, replicas=replicas, all_threads=all_threads, racks=racks)
+    machines = Machines(
+        hosts.directory,
+        hosts,
+        replicas=replicas,
+        all_threads=all_threads,
+        racks=racks,
+        resumes_with_all=resumes_with_all,
+    )
     traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s, rich_jobs=rich_jobs)
     try:
         machines.start(machines.members)
@@ -74,6 +84,8 @@ def run_faults(
                 if all_threads:
                     machines.expect_all_threads()
                 _suffer(machines, traffic, fault, rng, hold_s)
+                if counts_copies:
+                    check_disks(machines, traffic)
     finally:
         (hosts.directory / "status.json").write_text(machines.run("status", "--json", check=False).stdout)
         machines.destroy()

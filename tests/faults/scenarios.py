@@ -11,15 +11,18 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import product
 from pathlib import Path
 
 from faults import disk_harm
+from faults.check_disks import check_disks
 from faults.hosts import Namespaces
 from faults.machines import SEAL_AFTER_S, SIZE, Machines, pause, send
 from faults.traffic import Traffic, expect
+from reboots import reboot
 
 
 @dataclass
@@ -42,6 +45,8 @@ class Scene:
 Steps = Iterator[None]
 #: Longer than a grey machine takes to hand its streams over.
 _GREY_S = 4
+#: Longer than a majority takes to resume by itself.
+_HOLDERS_AWAY_S = 12
 
 
 def stopped(scene: Scene, number: signal.Signals = signal.SIGKILL) -> Steps:
@@ -132,6 +137,46 @@ def spoilt(scene: Scene, harm: Callable[[Path, Path, random.Random], None], part
         shutil.rmtree(machines.hosts.disk(node) / "old", ignore_errors=True)
     yield
     machines.start(scene.nodes)
+
+
+def rolled_back(scene: Scene) -> Steps:
+    """Only the victims and the holders get the last rounds. The victims go back to before those, and start
+    beside two laggards and a new producer. Only the witnesses, or `resume = "all"`, make them wait."""
+    machines, traffic = scene.machines, scene.traffic
+    laggards = scene.rng.sample(scene.others, 2)
+    holders = [node for node in scene.others if node not in laggards]
+    snapshots = {node: machines.hosts.disk(node) / "old" for node in scene.nodes}
+    machines.stop(laggards)
+    traffic.expect_service()
+    for _ in paused(scene):
+        for node, snapshot in snapshots.items():
+            disk_harm.copy_directory(machines.data(node), snapshot)
+    traffic.expect_new_stream()
+    traffic.expect_service()
+    for role in ("producer", "consumer"):
+        traffic.kill(role)
+    machines.stop(scene.nodes + holders)
+    for node, snapshot in snapshots.items():
+        disk_harm.rolled_back(machines.data(node), snapshot)
+        shutil.rmtree(snapshot)
+        if machines.resumes_with_all:
+            reboot(machines.data(node))
+    machines.start(scene.nodes + laggards)
+    with ThreadPoolExecutor(1) as thread:
+        opening = thread.submit(traffic.start, "producer")
+        time.sleep(_HOLDERS_AWAY_S)
+        machines.start(holders)
+        opening.result()
+    traffic.start("consumer")
+    yield
+
+
+def copies_counted(scene: Scene) -> Steps:
+    """The victims are silent, so the latest rounds need the disks of the others."""
+    for _ in paused(scene):
+        scene.traffic.expect_service()
+        check_disks(scene.machines, scene.traffic, paused=scene.nodes)
+        yield
 
 
 def flapping(scene: Scene) -> Steps:
@@ -408,6 +453,8 @@ def _all_faults() -> dict[str, Fault]:
         ("mixed", mixed, (2,)),
         ("replace", replaced, minority),
         ("add-drain-remove", exchanged, minority),
+        ("roll-back", rolled_back, minority),
+        ("count-copies", copies_counted, (0, 1, 2)),
     ]
     faults = (Fault(f"{name}:{count}", steps, count) for name, steps, counts in kinds for count in counts)
     return {fault.name: fault for fault in faults}

@@ -113,6 +113,11 @@ class Traffic:
         self._look()
         return time.time() - float(self._last[STREAMS[0].name, "acknowledged"]["time"])
 
+    def acknowledged(self) -> dict[str, int]:
+        """How many rounds of each recorded stream its producers have been told are saved."""
+        self._look()
+        return {stream.name: self._end(stream.name, "acknowledged") for stream in STREAMS}
+
     def expect_all_corrected(self) -> None:
         def is_done() -> bool:
             self._look()

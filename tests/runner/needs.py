@@ -91,6 +91,8 @@ def python_needs(file: Path, names: Iterable[str] | None = None) -> set[str]:
         needs |= {f"cpp/{module}" for module in cpp_modules() if f"{module}_test" in words}
     if "run_disabled" in words:
         needs |= {f"cpp/{module}" for module in cpp_modules() if re.search(f"['\"]{module}['\"]", code)}
+    if "log_holdings" in words:
+        needs.add("holdings")
     if "chromium" in words:
         needs.add("browser")
     return needs
