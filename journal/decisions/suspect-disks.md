@@ -71,8 +71,27 @@ The old disk had waited 11 s beside a laggard. So when the other holder came, th
 | Also, intact disks resume before suspect ones, whatever their revisions | 0 | 8 |
 
 Revisions alone can't choose, since a node saves its copy of the catalog up to 2 s late. But a quorum of intact disks has every write.
-So the loss remains only where nothing marks the disk as suspect. That has no proof: comparing the members' Raft logs would end it under `resume = "all"`.
-The rounds of a stream that was opened in that second stay in the other holder's journal, and `recover` brings them back.
+That left the disk that nothing marks. By default it is a rollback across a reboot like any other, as [above](#what-remains).
+
+### Comparing the Raft logs
+
+Under `resume = "all"`, each node reports where its member's log ends. Some intact disk has every committed entry, so by Raft's own argument the furthest log has them too.
+**Fewer than a quorum of the shorter logs may run.** The first leader then needs the vote of a furthest member, which gives it to no shorter log. No timer overrides that.
+
+| Option | Verdict |
+|---|---|
+| Start every member before any election | Two shorter logs of three can still elect one of themselves. |
+| Ask etcd for its log's end | It answers nothing until it has a quorum. |
+| Compare the commit indices on disk | etcd saves them late, after the client has its answer. |
+| Only order the starts by the logs | After 10 s all members start, so a furthest one that is slow is outvoted. The script on real nodes holds it up in that way. |
+| **Read the log's end from etcd's files, and keep the invariant** | Chosen. The reader checks each record's checksum, or a torn entry would count. |
+
+With the key and snapshots 0.1 to 0.9 s old, 88 of 1,000 seeds lose a change without the comparison, and none with it. On real nodes,
+`a_last_second_snapshot_loses_no_change_if_all_must_resume` lost a revocation before, and passes now.
+
+**The price.** The rule doesn't know who the voters are. If the power fails while a node is a learner, that one can take a place which the quorum needs, and the others wait for `recover`, saying so.
+That takes voters whose logs differ too. It was not seen in the general stories with the key set, though two thirds of those end early, as they expect a majority to be enough.
+A furthest member whose etcd ends as it starts is passed over, as a second bad disk.
 
 ## `recover` under `resume = "all"`
 
