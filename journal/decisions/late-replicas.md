@@ -37,6 +37,8 @@ A node whose backlog is on one connection alone still looks like a slow link, an
 A lag is put down to a backlog for 3 s after any moment at which most links take 8 ms or more. A client that is that far away, or on a full machine, renewed the excuse for ever.
 So if its majority needed a node whose link lost the rounds, its streams waited for good. `RoundsTakeADetourToASlowNodeThatTheMajorityNeeds` showed that under load, and was at first made to run alone, which hid the fault.
 
+With the pings of its other link held for 20 ms, that test stalled in six runs of six, and with the change below it passed in all six.
+
 Now nothing excuses a node that has been late, though talking, for 6 s. The trial still decides whether a relay is quicker. The stories of `LateMachine` relay nothing, as before, and the test runs beside others again.
 
 ### Copies of rounds that were on their way
