@@ -1,1 +1,1 @@
-seamgrid_module(catalog USES sg_net nlohmann_json::nlohmann_json)
+seamgrid_module(catalog USES sg_net sg_stripes nlohmann_json::nlohmann_json)

@@ -8,6 +8,7 @@
 #include "catalog/cluster.h"
 #include "catalog/cluster_version.h"
 #include "catalog/job.h"
+#include "stripes/striping.h"
 
 namespace seamgrid {
 
@@ -15,6 +16,23 @@ namespace seamgrid {
 using StreamId = uint64_t;
 /// One etcd transaction writes up to this many streams, and so spans as many of the catalog's revisions.
 constexpr uint64_t kStreamsPerTransaction = 128;
+
+/// What makes a stream a substream of a user's striped one. See catalog/stripe_sets.h.
+struct SubstreamPlace {
+  std::string head_name;
+  uint64_t head_token = 0;
+  uint64_t set = 0;  ///< Sets count from 0, with no gaps.
+  uint32_t index = 0;
+  uint64_t producer = 0;  ///< A random number of the producer that added the set.
+  /// The set is this one record, and takes no rounds. It says that the stream was closed at its start.
+  bool is_end = false;
+  Striping striping;
+  SG_FIELDS(head_name, head_token, set, index, producer, is_end, striping)
+  bool operator==(const SubstreamPlace&) const = default;
+};
+
+constexpr std::string_view kStripesNeedUpgrade =
+    "striped streams need every node to run a release after 0.4.0; finish the upgrade first";
 
 struct StreamRecord {
   StreamId id = 0;
@@ -49,9 +67,13 @@ struct StreamRecord {
   bool low_latency = false;  ///< See `StreamOptions`.
   /// What generating, saving and decoding it should take, in millionths of a core. 0 if that is unknown.
   uint32_t expected_microcores = 0;
+  uint32_t substreams = 0;  ///< Of each set, if this is the head of a user's striped stream.
+  std::optional<SubstreamPlace> place;
+  /// Only a majority of its replicas get each batch's bytes. See `ClusterFile::jobs_are_thin`.
+  bool is_thin = false;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
             temporary, job_run, job_stream, model_source, origin, reserved_bytes, model_bytes, low_latency,
-            expected_microcores)
+            expected_microcores, substreams, place, is_thin)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.

@@ -53,6 +53,12 @@ class CatalogEdit {
   void share_room(const std::string& user, bool takes_much);
   /// Lets the edit commit only if this user's record is as it was.
   void hold_user(const std::string& name) { unchanged_.insert(keys_.of(User{.name = name})); }
+  /// Lets the edit commit only if this stream hasn't been deleted.
+  void hold_stream(const StreamRecord& stream) { unchanged_.insert(keys_.of(Tombstone{name_group(stream)})); }
+  /// Lets the edit commit only if no stream whose name starts so has been created or moved.
+  void hold_names(const std::string& user, const std::string& prefix) {
+    unchanged_.insert(keys_.streams_of(user) + prefix);
+  }
   /// Asks to be asked again after this edit.
   void defer() { ++writes_wanted_; }
 

@@ -100,9 +100,10 @@ const StreamRecord* IndexedCatalog::stream(const std::string& user, const std::s
   return found == by_name_.end() ? nullptr : catalog_.stream(found->second);
 }
 
-std::vector<StreamId> IndexedCatalog::streams_of(const std::string& user) const {
+std::vector<StreamId> IndexedCatalog::streams_of(const std::string& user, const std::string& prefix) const {
   std::vector<StreamId> ids;
-  for (auto at = by_name_.lower_bound({user, ""}); at != by_name_.end() && at->first.first == user; ++at)
+  for (auto at = by_name_.lower_bound({user, prefix});
+       at != by_name_.end() && at->first.first == user && at->first.second.starts_with(prefix); ++at)
     ids.push_back(at->second);
   return ids;
 }

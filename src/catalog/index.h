@@ -102,7 +102,8 @@ class IndexedCatalog {
   const Catalog* operator->() const { return &catalog_; }
   const StreamCounts& counts() const { return counts_; }
   const StreamRecord* stream(const std::string& user, const std::string& name) const;
-  std::vector<StreamId> streams_of(const std::string& user) const;
+  /// Those whose names start with `prefix`.
+  std::vector<StreamId> streams_of(const std::string& user, const std::string& prefix = {}) const;
 
   // Both return the streams that were created, deleted or given other replicas.
   std::vector<StreamId> apply(const CatalogUpdate& update);

@@ -28,6 +28,10 @@ class Placer {
     for (const NearNode& node : context.near) {
       if (node.down) silent_.insert(node.id);
     }
+    // A set of substreams has an edit to itself.
+    for (const StreamRecord& sibling : stream.place ? edit.created_records() : std::vector<StreamRecord>()) {
+      if (!sibling.replicas.empty()) siblings_.insert(sibling.replicas.front());
+    }
   }
 
   const Cells& cells() const { return cells_; }
@@ -39,7 +43,9 @@ class Placer {
 
   /// Nothing if no member takes streams.
   std::optional<NodeId> decoder() const {
-    const std::optional<size_t> chosen = has_work() ? cell_with_least_work() : cell_for_client();
+    const std::optional<size_t> chosen = !siblings_.empty() ? cell_with_fewest_siblings()
+                                         : has_work()       ? cell_with_least_work()
+                                                            : cell_for_client();
     std::vector<NodeId> nodes;
     for (size_t cell = 0; cell < cells_.count(); cell++) {
       if (cell == chosen.value_or(cell)) nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
@@ -47,7 +53,7 @@ class Placer {
     // Where its work is unknown, each model is spread by itself, since they differ in cost a hundredfold.
     sort_by(nodes, [&](NodeId id) {
       return std::tuple(
-          fitness(id), has_work() ? work_of(id) : 0,
+          fitness(id), siblings_.count(id), has_work() ? work_of(id) : 0,
           existing_.decoded_by(id, stream_.model_id) + created_.decoded_by(id, stream_.model_id),
           existing_.decoded_by(id) + created_.decoded_by(id), lot(id));
     });
@@ -98,6 +104,19 @@ class Placer {
       best = std::min(best.value_or(choice), choice);
     }
     return best ? std::optional(best->second) : std::nullopt;
+  }
+
+  /// Substreams should share neither a decoder nor the disks and links of a cell.
+  std::optional<size_t> cell_with_fewest_siblings() const {
+    std::optional<std::tuple<size_t, double, size_t>> best;
+    for (size_t cell = 0; cell < cells_.count(); cell++) {
+      if (streams_in(cell) == HUGE_VAL) continue;
+      size_t siblings = 0;
+      for (const NodeId id : cells_[cell]) siblings += siblings_.count(id);
+      const std::tuple choice(siblings, streams_in(cell), cell);
+      best = std::min(best.value_or(choice), choice);
+    }
+    return best ? std::optional(std::get<2>(*best)) : std::nullopt;
   }
 
   /// The mean over its nodes that answer.
@@ -153,6 +172,7 @@ class Placer {
   const StreamCounts& created_;
   const Cells cells_;
   std::set<NodeId> silent_;
+  std::multiset<NodeId> siblings_;  ///< The decoders of the other substreams of its set, so far.
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/job_plans.h"
 #include "catalog/known_rules.h"
+#include "catalog/stripe_sets.h"
 
 namespace seamgrid {
 namespace {
@@ -115,7 +116,13 @@ struct ChangePlanner {
 
   void operator()(const DeleteStreams& change) const {
     for (const auto& [id, rounds] : change.acknowledged) {
-      if (const StreamRecord* stream = catalog.stream(id)) edit.erase(*stream, rounds);
+      const StreamRecord* const stream = catalog.stream(id);
+      if (stream == nullptr) continue;
+      if (stream->substreams == 0 && !stream->place) {
+        edit.erase(*stream, rounds);
+      } else {
+        plan_striped_deletion(*stream, change.acknowledged, edit);
+      }
     }
   }
 
@@ -243,7 +250,7 @@ struct RoomTaken {
   }
 
   const StreamRecord& wanted;
-  uint64_t unread_bytes = wanted.reserved_bytes;
+  uint64_t unread_bytes = wanted.reserved_bytes * (wanted.place ? size_of_set(*wanted.place) : 1);
   uint64_t model_bytes = wanted.model_bytes;
   std::set<std::string_view> models;  ///< The others'.
   bool is_known = true;               ///< Only a node can measure a stream whose record has no sizes.
@@ -306,11 +313,16 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
       return Error("stream {} of {} exists with another {}; delete it, or choose another name", wanted.name,
                    wanted.user, what);
     };
+    if (existing->place.has_value() != wanted.place.has_value()) throw differs("purpose");
     if (existing->model_id != wanted.model_id) throw differs("model");
     if (existing->rule != wanted.rule) throw differs("rule");
     if (existing->rule_version != wanted.rule_version) {
       throw differs(
           fmt::format("version of its rule ({}, not {})", existing->rule_version, wanted.rule_version));
+    }
+    if (existing->substreams != wanted.substreams) {
+      throw differs(fmt::format("number of substreams ({}, not {})", std::max(existing->substreams, 1U),
+                                std::max(wanted.substreams, 1U)));
     }
     return;
   }
@@ -321,8 +333,12 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_cluster_knows_rule(catalog.version, wanted.rule);
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
+  if (wanted.substreams != 0 || wanted.place) check_striped_creation(wanted, edit.catalog(), allowed);
+  // A stream can always be closed.
+  if (wanted.place && wanted.place->is_end) return create_set(wanted, context, edit);
+  const size_t siblings = wanted.place ? size_of_set(*wanted.place) - 1 : 0;
   const size_t promised = wanted.job_run == 0 ? promised_streams(catalog, wanted.user) : 0;
-  const size_t held = edit.catalog().counts().of_user(wanted.user) + promised;
+  const size_t held = edit.catalog().counts().of_user(wanted.user) + promised + siblings;
   if (held >= allowed) {
     throw Error("user {} has reached the limit of {} streams{}; delete some, or have the limit raised",
                 wanted.user, allowed, promised != 0 ? ", with those of a job that is starting" : "");
@@ -332,6 +348,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   if (with_edit >= allowed) return edit.defer();
   if (room.revision != kAnyRevision && !take_room(wanted, room, context.cluster.limits, edit)) return;
   edit.bound_racing_creations(wanted.user, (allowed - with_edit - 1) / kStreamsPerTransaction);
+  if (wanted.place) return create_set(wanted, context, edit);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = choose_replicas(stream, context, edit);

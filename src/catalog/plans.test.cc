@@ -5,6 +5,7 @@
 #include <random>
 
 #include "catalog/record.h"
+#include "catalog/stripe_sets.h"
 
 namespace seamgrid {
 namespace {
@@ -77,6 +78,93 @@ TEST_F(Plans, PreferNodesThatHaveJustReturnedToSilentOnes) {
   create_many(20);
   for (const auto& [id, stream] : catalog_->streams)
     EXPECT_THAT(stream.replicas, testing::Each(testing::Ge(2)));
+}
+
+/// With the head of a striped stream.
+class StripedPlans : public Plans {
+ protected:
+  void create_head(uint32_t substreams) {
+    run([](CatalogEdit& edit) { edit.raise_version(ClusterVersion::k6); });
+    create_record({.user = "ada", .name = "qpu", .model_id = "model", .substreams = substreams});
+    head_ = *catalog_.stream("ada", "qpu");
+  }
+  StreamRecord set(uint64_t number, bool is_end = false) const {
+    const SubstreamPlace place{"qpu",
+                               head_.token,
+                               number,
+                               0,
+                               1,
+                               is_end,
+                               {.substreams = head_.substreams, .shot_length = 10, .width = 100}};
+    return {.user = "ada", .name = substream_name(place), .model_id = "model", .place = place};
+  }
+  void create_record(const StreamRecord& wanted) {
+    run([&](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, context_, edit); });
+  }
+
+  StreamRecord head_;
+};
+
+TEST_F(StripedPlans, SubstreamsGoToTheCellsAndDecodersWithFewestOfThem) {
+  found(20, 5);
+  create_many(7);
+  create_head(10);
+  create_record(set(0));
+  const Cells cells(*catalog_, 5);
+  std::set<NodeId> decoders;
+  std::vector<int> by_cell(cells.count());
+  const std::vector<StripeSet> sets = sets_of(catalog_, head_);
+  for (const StreamRecord& substream : sets.at(0)) {
+    decoders.insert(substream.replicas.front());
+    ++by_cell[cells.index_of(substream.replicas.front())];
+  }
+  EXPECT_THAT(decoders, SizeIs(10));
+  EXPECT_THAT(by_cell, testing::UnorderedElementsAre(3, 3, 2, 2));
+}
+
+TEST_F(StripedPlans, ASetIsAddedWholeAndOnlyAfterTheLast) {
+  found(3, 0);
+  create_head(4);
+  EXPECT_THAT([&] { create_record(set(1)); }, ThrowsMessage<Error>(HasSubstr("a newer producer")));
+  create_record(set(0));
+  // One closes the stream while another adds substreams.
+  run([&](CatalogEdit& edit) {
+    for (const bool is_end : {true, false}) plan_creation(set(1, is_end), kAnyRevision, context_, edit);
+  });
+  EXPECT_THAT(sets_of(catalog_, head_), testing::ElementsAre(SizeIs(4), SizeIs(1)));
+  EXPECT_THAT([&] { create_record(set(2)); }, ThrowsMessage<Error>(HasSubstr("a newer producer")));
+  change(DeleteStreams{{{sets_of(catalog_, head_).at(0).at(2).id, 0}}});
+  EXPECT_THAT([&] { create_record(set(0)); }, ThrowsMessage<Error>(HasSubstr("a newer producer")));
+  EXPECT_THAT(catalog_->streams, SizeIs(2));
+}
+
+TEST_F(StripedPlans, TheLastSetGoesOnlyWithTheHead) {
+  found(3, 0);
+  create_head(kMostSubstreams);
+  for (const uint64_t number : {0, 1, 2}) create_record(set(number));
+  const StreamId last = sets_of(catalog_, head_).at(2).at(5).id;
+  EXPECT_THAT(
+      [&] {
+        change(DeleteStreams{{{last, 0}}});
+      },
+      ThrowsMessage<Error>(HasSubstr("go only with it")));
+  change(DeleteStreams{{{head_.id, 0}, {last, 30}}});
+  EXPECT_THAT(catalog_->streams, SizeIs(0));
+  EXPECT_EQ(catalog_->deleted_rounds, 30);
+  EXPECT_THAT([&] { create_record(set(3)); }, ThrowsMessage<Error>(HasSubstr("was deleted")));
+}
+
+TEST_F(StripedPlans, EachSubstreamCountsAgainstItsUserButAStreamCanAlwaysBeClosed) {
+  found(3, 0);
+  cluster_.limits.user.streams = 7;
+  EXPECT_THAT([&] { create_head(4); }, ThrowsMessage<Error>(HasSubstr("needs room for 9 streams")));
+  create_head(3);
+  create_record(set(0));
+  create("other");
+  EXPECT_THAT([&] { create_record(set(1)); }, ThrowsMessage<Error>(HasSubstr("limit of 7 streams")));
+  create_many(2);
+  create_record(set(1, /*is_end=*/true));
+  EXPECT_THAT(catalog_->streams, SizeIs(8));
 }
 
 TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {

@@ -41,8 +41,11 @@ void erase(const Options& options, const Administration& cluster) {
         user);
   }
   DeleteStreams deletion;
-  for (const StreamStatus& stream : chosen)
+  for (const StreamStatus& stream : chosen) {
     deletion.acknowledged[stream.record.id] = stream.report.acknowledged;
+    for (const StreamStatus& part : stream.substreams)
+      deletion.acknowledged[part.record.id] = part.report.acknowledged;
+  }
   cluster.change(deletion);
   fmt::print("Streams deleted: {}\n", chosen.size());
 }

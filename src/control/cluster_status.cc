@@ -11,6 +11,7 @@
 #include "catalog/history.h"
 #include "control/disk_room.h"
 #include "control/owed_entries.h"
+#include "control/striped_status.h"
 
 namespace seamgrid {
 namespace {
@@ -304,6 +305,7 @@ std::vector<StreamStatus> ClusterStatus::streams() const {
   std::vector<StreamStatus> result;
   result.reserve(catalog.streams.size());
   for (const auto& [id, record] : catalog.streams) result.push_back({record, totals[id]});
+  gather_substreams(result);
   std::ranges::sort(result, {}, [](const StreamStatus& stream) {
     return std::tie(stream.record.user, stream.record.name);
   });
@@ -312,7 +314,12 @@ std::vector<StreamStatus> ClusterStatus::streams() const {
 
 uint64_t ClusterStatus::acknowledged() const {
   uint64_t total = catalog.deleted_rounds;
-  for (const StreamStatus& stream : streams()) total += stream.report.acknowledged;
+  for (const StreamStatus& stream : streams()) {
+    if (stream.substreams.empty()) total += stream.report.acknowledged;
+    // Its earlier sets are among the deleted.
+    for (const auto& [record, report, none] : stream.substreams)
+      total += record.place->striping.own_rounds(record.place->index, report.acknowledged);
+  }
   return total;
 }
 

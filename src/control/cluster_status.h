@@ -23,6 +23,7 @@ std::string describe_stream(const StreamRecord& stream);
 struct StreamStatus {
   StreamRecord record;
   StreamReport report;
+  std::vector<StreamStatus> substreams;  ///< Of a user's striped stream, whose report is that of the whole.
 };
 
 /// What the nodes said at one moment.

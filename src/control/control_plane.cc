@@ -523,8 +523,11 @@ void ControlPlane::find_stream(const std::string& user, const std::string& name,
 }
 
 void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged, const Caller& by) {
-  state_->submit(State::on_behalf_of(by, State::plan(DeleteStreams{{{id, acknowledged}}})), std::nullopt,
-                 std::move(done));
+  delete_streams({{{id, acknowledged}}}, std::move(done), by);
+}
+
+void ControlPlane::delete_streams(const DeleteStreams& deletion, Done done, const Caller& by) {
+  state_->submit(State::on_behalf_of(by, State::plan(deletion)), std::nullopt, std::move(done));
 }
 
 void ControlPlane::finish_move(StreamId id, uint64_t placement) {

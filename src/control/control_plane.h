@@ -80,6 +80,7 @@ class ControlPlane {
   /// By id, so that a late retry can't delete a newer stream of the same name.
   /// Its `acknowledged` rounds stay in the total that `status` gives.
   void delete_stream(StreamId id, Done done, uint64_t acknowledged = 0, const Caller& by = {});
+  void delete_streams(const DeleteStreams& deletion, Done done, const Caller& by);
   /// Makes `moving_to` the stream's replicas, if its placement is still this one.
   void finish_move(StreamId id, uint64_t placement);
   void replace_replica(const ReplaceReplica& wanted);

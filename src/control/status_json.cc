@@ -41,26 +41,32 @@ Json node_json(const ClusterStatus& status, const Member& member) {
 }
 
 Json stream_json(const StreamStatus& stream) {
-  return {{"id", stream.record.id},
-          {"user", stream.record.user},
-          {"name", stream.record.name},
-          {"replicas", stream.record.replicas},
-          {"moving_to", stream.record.moving_to},
-          {"closed", stream.report.closed},
-          {"acknowledged", stream.report.acknowledged},
-          {"confirmed", stream.report.confirmed},
-          {"backlog", stream.report.backlog()},
-          {"unread_bytes", stream.report.unread_bytes},
-          {"lag_ms", stream.report.lag_ms},
-          {"cores", stream.report.cores},
-          {"refusals", stream.report.refusals}};
+  Json json = {{"id", stream.record.id},
+               {"user", stream.record.user},
+               {"name", stream.record.name},
+               {"replicas", stream.record.replicas},
+               {"moving_to", stream.record.moving_to},
+               {"closed", stream.report.closed},
+               {"acknowledged", stream.report.acknowledged},
+               {"confirmed", stream.report.confirmed},
+               {"backlog", stream.report.backlog()},
+               {"unread_bytes", stream.report.unread_bytes},
+               {"lag_ms", stream.report.lag_ms},
+               {"cores", stream.report.cores},
+               {"refusals", stream.report.refusals}};
+  for (const StreamStatus& substream : stream.substreams)
+    json["substreams"].push_back(stream_json(substream));
+  return json;
 }
 
 Json users_json(const ClusterFile& cluster, const Catalog& catalog,
                 const std::vector<StreamStatus>& streams) {
   std::map<std::string, StreamTotals> users;
   for (const auto& [name, user] : catalog.users) users[name];
-  for (const StreamStatus& stream : streams) users[stream.record.user].add(stream.report);
+  for (const StreamStatus& stream : streams) {
+    users[stream.record.user].add(stream.report);
+    users[stream.record.user].streams += stream.substreams.size();
+  }
   Json result = Json::array();
   for (const auto& [name, totals] : users) {
     const UserLimits limits = catalog.limits_of(name, cluster.limits.user);

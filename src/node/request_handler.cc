@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "catalog/job_plans.h"
+#include "catalog/stripe_sets.h"
 #include "decode/rule.h"
 #include "rounds/notes.h"
 #include "rounds/window_size.h"
@@ -28,6 +29,19 @@ wire::Response answer_of(const CatalogResult& result) {
   return {.outcome = outcome, .reason = result.reason, .stream = for_opening(result.stream)};
 }
 
+/// What is wrong with the stripes that are wanted, if anything.
+std::string why_not_as_asked(const StreamRecord& wanted, const Model& model) try {
+  if (wanted.substreams != 0) Striping::of(model, model.source_length(), wanted.substreams);
+  if (!wanted.place) return {};
+  const Striping& given = wanted.place->striping;
+  given.check();
+  const bool fits =
+      given == Striping::of(model, given.shot_length, given.substreams, given.start, given.width);
+  return fits ? "" : "the stream's stripes don't fit its model";
+} catch (const Error& error) {
+  return error.what();
+}
+
 /// One method for each request. An `Error` thrown by one is a refusal. It is copied into its callbacks.
 struct RequestHandler {
   const Parts& parts;
@@ -40,6 +54,7 @@ struct RequestHandler {
     wanted.job_run = wanted.job_stream = wanted.expected_microcores = 0;
     wanted.model_source = parts.self;
     if (open.near.size() > kMaxNodeId + 1) throw Error("an opening names more nodes than a cluster can have");
+    if (wanted.place) wanted.name = substream_name(*wanted.place);
     check_name("stream name", wanted.name);
     check_is_no_jobs(wanted.user, wanted.name);
     if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
@@ -61,6 +76,8 @@ struct RequestHandler {
         !has_rule(model.model, static_cast<Rule>(wanted.rule)))
       return reply({.outcome = Outcome::kRefused,
                     .reason = "the model was compiled for another version of the rules"});
+    if (const std::string cause = why_not_as_asked(wanted, model.model); !cause.empty())
+      return reply({.outcome = Outcome::kRefused, .reason = cause});
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::map<RunTag, uint64_t> promised = room_of_opening_runs(wanted.user);
@@ -68,6 +85,16 @@ struct RequestHandler {
     std::optional<NoRoom> no_room =
         other_models ? check_models(*other_models + wanted.model_bytes, limits) : std::nullopt;
     if (!no_room) no_room = parts.streams.check_room(wanted, limits, model, promised);
+    OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
+    if (wanted.place && wanted.place->is_end) {
+      no_room.reset();  // A stream can always be closed.
+    } else if (wanted.place && !no_room &&
+               size_of_set(*wanted.place) * wanted.reserved_bytes > room.unread_bytes) {
+      no_room = {fmt::format(
+          "no room for two windows of each of {} substreams, {} bytes in all: {} unread_bytes "
+          "are left. Read or delete streams, or raise the limit",
+          size_of_set(*wanted.place), size_of_set(*wanted.place) * wanted.reserved_bytes, room.unread_bytes)};
+    }
     const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
     // A node judges the room by its own streams, so one that is given none can't.
     if (const auto own = catalog.members.find(parts.self);
@@ -85,7 +112,6 @@ struct RequestHandler {
     if (is_new && parts.streams.is_measuring(wanted.user))
       return reply({.outcome = Outcome::kUnavailable,
                     .reason = "this node is reading the models of streams that may take the user's room"});
-    OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
     room.revision = catalog.revision;
     if (other_models)
       room.model_bytes =
@@ -125,7 +151,23 @@ struct RequestHandler {
   void operator()(const wire::Find& find) const {
     check_name("stream name", find.name);
     check_is_no_jobs(owner(find.user), find.name);
-    parts.control.find_stream(owner(find.user), find.name, pass_on());
+    parts.control.find_stream(owner(find.user), find.name, [*this, find](const CatalogResult& result) {
+      const std::optional<StreamRecord>& stream = result.stream;
+      const auto refuse = [&](const std::string& why) {
+        reply({.outcome = Outcome::kRefused, .reason = fmt::format("stream \"{}\" is {}", find.name, why)});
+      };
+      if (stream && stream->place)
+        return refuse(fmt::format("part of the striped stream \"{}\"; name that", stream->place->head_name));
+      const bool is_head = stream && stream->substreams != 0;
+      if (is_head && !find.knows_stripes) return refuse("striped, which this client can't use; upgrade it");
+      wire::Response answer = answer_of(result);
+      answer.version = parts.control.catalog().version;
+      if (is_head) answer.sets = sets_of(parts.control.indexed_catalog(), *stream);
+      for (StripeSet& set : answer.sets) {
+        for (StreamRecord& substream : set) substream = *for_opening(substream);
+      }
+      reply(std::move(answer));
+    });
   }
 
   void operator()(const wire::Delete& request) const {
@@ -134,7 +176,14 @@ struct RequestHandler {
     if (!stream) return;
     // The caller's has gone. Clients of version 0.2.0 may give no token.
     if (request.token != 0 && request.token != stream->token) return reply({});
-    parts.control.delete_stream(request.stream, pass_on(), acknowledged(request.stream), caller);
+    DeleteStreams deletion{{{request.stream, acknowledged(request.stream)}}};
+    const IndexedCatalog& catalog = parts.control.indexed_catalog();
+    for (const StripeSet& set : sets_of(catalog, *stream)) {
+      if (stream->place && stream->place->set < set.front().place->set) break;
+      for (const StreamRecord& substream : set)
+        deletion.acknowledged[substream.id] = acknowledged(substream.id);
+    }
+    parts.control.delete_streams(deletion, pass_on(), caller);
   }
 
   Round acknowledged(StreamId stream) const {

@@ -98,7 +98,9 @@ struct Open {
 struct Find {
   std::string user;
   std::string name;
-  SG_FIELDS(user, name)
+  /// Release 0.4.0 would take the head of a striped stream for the stream, so it isn't given one.
+  bool knows_stripes = false;
+  SG_FIELDS(user, name, knows_stripes)
 };
 
 struct Delete {
@@ -197,8 +199,11 @@ struct Response {
   std::optional<Glance> glance;
   /// Why `RoomWanted` isn't granted. It is hopeless if no reading would help.
   std::optional<roundlog::Refused> no_room;
+  // These two answer `Find`.
+  ClusterVersion version = ClusterVersion::k1;
+  std::vector<std::vector<StreamRecord>> sets;  ///< Of a striped stream. See catalog/stripe_sets.h.
   SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision, notes, rounds, glance,
-            no_room)
+            no_room, version, sets)
 };
 
 /// Asks what has become of a stream that a replica disowned.

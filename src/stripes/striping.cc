@@ -132,6 +132,12 @@ Round Striping::first_missing(uint32_t substream, Round local_rounds) const {
   return std::max(own_begin(stripe_at(substream, local_rounds)), whole_round(substream, local_rounds));
 }
 
+Round Striping::own_rounds(uint32_t substream, Round local_rounds) const {
+  const uint64_t stripe = stripe_at(substream, local_rounds);
+  return stripe / substreams * width + (substream == 0 && stripe != 0 ? stub_rounds : 0) +
+         first_missing(substream, local_rounds) - own_begin(stripe);
+}
+
 Round Striping::joint_end(std::span<const Round> local_rounds) const {
   Round joint = UINT64_MAX;
   for (uint32_t i = 0; i < substreams; ++i) joint = std::min(joint, first_missing(i, local_rounds[i]));

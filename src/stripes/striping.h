@@ -76,6 +76,8 @@ struct Striping {
 
   /// The first of a substream's own rounds that it lacks, if it holds so many local ones.
   Round first_missing(uint32_t substream, Round local_rounds) const;
+  /// How many of those it has.
+  Round own_rounds(uint32_t substream, Round local_rounds) const;
   /// The first round that is missing from the stripe that owns it, given each substream's local rounds.
   Round joint_end(std::span<const Round> local_rounds) const;
   /// How far a substream's cursor may go once the whole stream's is saved at `cursor`, which starts a
