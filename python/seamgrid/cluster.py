@@ -53,6 +53,7 @@ class Cluster(SavedOnLeaving):
         when_full: WhenFull = "block",
         background: bool = False,
         low_latency: bool = False,
+        substreams: int | None = None,
         user: str = "",
     ) -> Producer:
         """Creates a stream, or resumes it if it exists with the same model, window and rule.
@@ -71,9 +72,13 @@ class Cluster(SavedOnLeaving):
             when_full: Whether appending waits or raises `BacklogFull` while the cluster refuses rounds.
             background: The stream has no clock to keep up with, and yields to those that have.
             low_latency: For a new stream: its clients and nodes spend CPU time to answer soon.
+            substreams: Stripes the stream over so many machines, with the same corrections. By default the
+                stream's own, or 1. Each producer of a striped stream starts a new shot.
         """
         if when_full not in get_args(WhenFull):
             raise Error(f"when_full is {when_full!r}; expected 'block' or 'raise'")
+        if substreams is not None and not 1 <= substreams <= 64:
+            raise Error(f"substreams is {substreams}; expected 1 to 64")
         circuit = source.copy() if isinstance(source, stim.Circuit) else None
         if isinstance(source, Model):
             model = source
@@ -114,6 +119,7 @@ class Cluster(SavedOnLeaving):
             saves_each_call=is_worker(),
             measurements=circuit.num_measurements if circuit is not None and length == model.rounds else 0,
             low_latency=low_latency,
+            substreams=substreams,
         )
         stored = copy.copy(model)
         stored._compiled = opened.model()

@@ -85,8 +85,11 @@ void wait_until_open(ClientState& state, Handle& handle, Duration timeout = Clie
 }
 
 std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& state, StreamRecord wanted,
-                                        const Model& model, const Timeout& timeout,
+                                        const Model& model, std::optional<Round> shot_length,
+                                        const Timeout& timeout,
                                         const std::function<void(const Model&)>& before_fencing) {
+  if (wanted.substreams != 0)
+    Striping::of(model, shot_length.value_or(model.source_length()), wanted.substreams);
   const auto known = state->models().of(model);
   wanted.model_id = known->id();
   wanted.rule_version = model.version();
@@ -96,7 +99,7 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
       });
   const StreamRecord stream = creation.get(state->options().check_interrupt);
   if (before_fencing) before_fencing(model);
-  auto handle = std::make_shared<ProducerHandle>(state, stream, model_of(known));
+  auto handle = std::make_shared<ProducerHandle>(state, stream, model_of(known), shot_length);
   wait_until_open(*state, *handle);
   return handle;
 }
@@ -159,18 +162,26 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(
                       .background = options.background,
                       .temporary = options.temporary,
                       .low_latency = options.low_latency};
+  if (options.substreams.value_or(1) != 1) {
+    if (options.substreams == 0) throw Error("a stream has 1 to {} substreams, not 0", kMostSubstreams);
+    // An earlier release's node would create an ordinary stream.
+    if (stored(name).cluster_version(timeout) < ClusterVersion::k6) throw Error("{}", kStripesNeedUpgrade);
+    wanted.substreams = *options.substreams;
+  }
   const auto open_with = [&](const Model& form) {
-    return open_as(state(), wanted, form, timeout, before_fencing);
+    return open_as(state(), wanted, form, options.shot_length, timeout, before_fencing);
   };
   try {
     return open_with(model);
   } catch (const Unavailable&) {
     throw;
   } catch (const Error&) {
-    // The stream may exist, with another rule than the default, or under an older version of the rules.
+    // The stream may exist, with another rule or more substreams than the default, or under an older version
+    // of the rules.
     const std::optional<StreamRecord> existing = stored(name).find(timeout);
     if (!existing) throw;
-    const uint8_t refused_rule = wanted.rule;
+    const StreamRecord refused = wanted;
+    if (!options.substreams) wanted.substreams = existing->substreams;
     if (!options.rule) wanted.rule = existing->rule;
     for (const Model* former = model.former(); former != nullptr; former = former->former()) {
       if (former->id() == existing->model_id) return open_with(*former);
@@ -181,7 +192,7 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(
       if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))
         return open_with(stored->model);
     }
-    if (wanted.rule == refused_rule) throw;
+    if (wanted == refused) throw;
   }
   return open_with(model);
 }

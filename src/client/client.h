@@ -42,6 +42,12 @@ struct StreamOptions {
   /// those nodes then wake for every batch of every stream. Turn it on for a device that waits for its
   /// corrections. See journal/decisions/low-latency.md.
   bool low_latency = false;
+  /// Above 1, stripes of time go in turn to so many ordinary streams, which different machines decode. The
+  /// corrections are the same. Each producer of such a stream starts a new shot. Unset, a new stream gets 1,
+  /// and one that exists keeps its own. See docs/internals/stripes.md.
+  std::optional<uint32_t> substreams;
+  /// Optional, for a striped stream: the length of the first shots, which then needn't wait for the catalog.
+  std::optional<Round> shot_length;
 };
 
 struct ClientOptions {
@@ -116,7 +122,7 @@ class Producer {
 /// How far a consumer has got, and the state that it had then.
 struct Cursor {
   Position position;
-  Bytes state;  ///< At most kMaxCursorState bytes.
+  Bytes state;  ///< At most kMaxCursorState bytes, or 4,000 for a striped stream.
 };
 constexpr size_t kMaxCursorState = 4096;
 

@@ -32,20 +32,29 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
   };
   ConsumerCore::Options options{model_->windowing(),   grid,  on_corrections,
                                 [this] { publish(); }, waits, producer != nullptr};
-  thread_.run([&] { core_ = std::make_unique<ConsumerCore>(thread_.core(), record, std::move(options)); });
+  thread_.run([&] {
+    if (record.substreams != 0) {
+      striped_ = std::make_unique<StripedConsumer>(thread_.core(), record, model_, std::move(options));
+    } else {
+      core_ = std::make_unique<ConsumerCore>(thread_.core(), record, std::move(options));
+    }
+  });
 }
 
 ConsumerHandle::~ConsumerHandle() {
-  thread_.run([this] { core_.reset(); });
+  thread_.run([this] {
+    core_.reset();
+    striped_.reset();
+  });
 }
 
 void ConsumerHandle::publish() {
-  const ConsumerCore::Status& status = core_->status();
+  const Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
   if (std::exchange(saved_confirms_, status.confirmed) != status.confirmed)
     last_saved_ = thread_.core().loop().now();
-  status_.publish({status, core_->failure()});
+  status_.publish(Status(status));
   changed_.notify();
-  const bool over = status.ended || !status.undecodable.empty() || !core_->failure().empty();
+  const bool over = status.ended || !status.undecodable.empty() || !status.failure.empty();
   if (over && !std::exchange(told_end_, true) && on_readable_) on_readable_();
 }
 
@@ -120,7 +129,8 @@ std::optional<CorrectionBatch> ConsumerHandle::read(Duration timeout) {
     read_until_ = batch->extent.end();
     freed_ += wire::cost_of(*batch);
     if (freed_ >= ConsumerCore::kRoom / 4) {
-      thread_.post([this, cost = std::exchange(freed_, 0)] { core_->make_room(cost); });
+      thread_.post(
+          [this, cost = std::exchange(freed_, 0)] { with_core([&](auto& core) { core.make_room(cost); }); });
     }
     return true;
   });
@@ -148,16 +158,17 @@ void ConsumerHandle::confirm(Cursor cursor, bool is_bare) {
     throw Error("{}: a cursor at round {} comes after one at round {}; cursors may only go forward", title(),
                 at.round, confirmed_.round);
   }
-  if (cursor.state.size() > kMaxCursorState) {
-    throw Error("a cursor's state has {} bytes, but may have at most {}", cursor.state.size(),
-                kMaxCursorState);
+  if (cursor.state.size() > most_state()) {
+    throw Error("a cursor's state has {} bytes, but may have at most {}", cursor.state.size(), most_state());
   }
   confirmed_ = at;
   confirms_++;
   last_taken_ = Clock::now();
   roundlog::SavedCursor saved{
       {at, first_needed_round(model_->windowing(), at)}, Blob(std::move(cursor.state)), is_bare};
-  thread_.post([this, saved = std::move(saved)]() mutable { core_->confirm(std::move(saved)); });
+  thread_.post([this, saved = std::move(saved)]() mutable {
+    with_core([&](auto& core) { core.confirm(std::move(saved)); });
+  });
 }
 
 bool ConsumerHandle::flush(Duration timeout) {

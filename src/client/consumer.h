@@ -1,14 +1,15 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/core/consumer_core.h"
+#include "client/core/striped_consumer.h"
 #include "client/stream_handle.h"
 #include "runtime/latest.h"
 #include "runtime/mailbox.h"
 
 namespace seamgrid {
 
-/// The users' side of a `ConsumerCore`. It holds the unread corrections, and checks each cursor.
+/// The users' side of a `ConsumerCore` or a `StripedConsumer`. It holds the unread corrections, and checks
+/// each cursor.
 class ConsumerHandle final : public StreamHandle {
  public:
   /// With the stream's `producer`, it opens only while that is the latest, and needs it only until then.
@@ -32,6 +33,7 @@ class ConsumerHandle final : public StreamHandle {
   roundlog::SavedCursor saved();
   std::optional<CorrectionBatch> read(Duration timeout);
   bool finished();
+  size_t most_state() const { return striped_ ? kMaxStripedCursorState : kMaxCursorState; }
   /// See `SavedCursor::is_bare`.
   void confirm(Cursor cursor, bool is_bare);
   bool flush(Duration timeout);
@@ -48,8 +50,10 @@ class ConsumerHandle final : public StreamHandle {
     std::string failure;
   };
 
-  /// On the loop.
+  // These two are called on the loop.
   void publish();
+  decltype(auto) with_core(const auto& use) { return striped_ ? use(*striped_) : use(*core_); }
+
   Unsaved unsaved() override;
 
   const std::shared_ptr<const Model> model_;
@@ -63,7 +67,8 @@ class ConsumerHandle final : public StreamHandle {
 
   // The loop's.
   const std::function<void()> on_readable_;
-  std::unique_ptr<ConsumerCore> core_;
+  std::unique_ptr<ConsumerCore> core_;  ///< It has either this or the next.
+  std::unique_ptr<StripedConsumer> striped_;
   bool told_end_ = false;
   uint64_t saved_confirms_ = 0;
 

@@ -19,10 +19,17 @@ constexpr uint64_t kWhateverASealAdds = UINT64_MAX;
 }  // namespace
 
 ProducerHandle::ProducerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
-                               std::shared_ptr<const Model> model)
+                               std::shared_ptr<const Model> model, std::optional<Round> shot_length)
     : StreamHandle(std::move(client), record), model_(std::move(model)) {
   thread_.run([&] {
     window_.emplace(thread_.window_of(record.user));
+    if (record.substreams != 0) {
+      striped_ = std::make_unique<StripedProducer>(
+          thread_.core(), record,
+          StripedProducer::Options{
+              .model = model_, .shot_length = shot_length, .on_change = [this] { publish(); }});
+      return;
+    }
     core_ = std::make_unique<ProducerCore>(thread_.core(), record, [this] { publish(); });
     core_->keep_model(model_->bytes());
   });
@@ -31,21 +38,23 @@ ProducerHandle::ProducerHandle(std::shared_ptr<ClientState> client, const Stream
 ProducerHandle::~ProducerHandle() {
   thread_.run([this] {
     core_.reset();
+    striped_.reset();
     window_.reset();
   });
 }
 
 void ProducerHandle::publish() {
-  const ProducerCore::Status& status = core_->status();
-  if (core_->failure().empty()) {
+  Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
+  const Round acknowledged = status.acknowledged;
+  if (status.failure.empty()) {
     if (status.settled_cost != released_cost_) last_saved_ = thread_.core().loop().now();
     window_->add(-int64_t(status.settled_cost - std::exchange(released_cost_, status.settled_cost)));
   } else {
     window_->clear();
   }
-  status_.publish({status, core_->failure()});
+  status_.publish(std::move(status));
   changed_.notify();
-  if (on_acknowledged_) on_acknowledged_(status.acknowledged);
+  if (on_acknowledged_) on_acknowledged_(acknowledged);
 }
 
 void ProducerHandle::watch(const std::function<void(Round)>& on_acknowledged) {
@@ -214,7 +223,7 @@ void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code, bool
   window_->add(ProducerCore::cost_of(batch));
   thread_.post([this, batch = batch, code, ends_call]() mutable {
     thread_.count_batch();
-    core_->append(std::move(batch), code, ends_call);
+    with_core([&](auto& core) { core.append(std::move(batch), code, ends_call); });
   });
 }
 
@@ -225,7 +234,7 @@ bool ProducerHandle::recheck_room(Duration timeout) {
         status.settled_cost < hopeless_cost_ && !abandoned_ && !sealing(status) && status.failure.empty();
     if (matters && !is_rechecking_) {
       rechecks_++;
-      thread_.post([this] { core_->recheck(); });
+      thread_.post([this] { with_core([](auto& core) { core.recheck(); }); });
     }
     is_rechecking_ = matters && status.rechecks != rechecks_;
     return !is_rechecking_;
@@ -243,6 +252,7 @@ bool ProducerHandle::flush(Duration timeout) {
 }
 
 void ProducerHandle::refuse_ahead() {
+  if (striped_) return;
   thread_.run([this] {
     core_->refuse_ahead();
     publish();
@@ -250,7 +260,7 @@ void ProducerHandle::refuse_ahead() {
 }
 
 std::optional<Refusal> ProducerHandle::reserve_room(const std::deque<RoundBatch>& batches) {
-  if (batches.empty()) return std::nullopt;
+  if (batches.empty() || striped_) return std::nullopt;
   uint64_t cost = 0;
   for (const RoundBatch& batch : batches) cost += ProducerCore::cost_of(batch);
   const Round first = next().round;
@@ -336,7 +346,7 @@ void ProducerHandle::ask_to_finish(Ending ending) {
   knows_last_ = false;
   closing_ |= ending == Ending::kClose;
   held_back_ = 0;
-  thread_.post([this, ending] { core_->finish(ending); });
+  thread_.post([this, ending] { with_core([&](auto& core) { core.finish(ending); }); });
 }
 
 std::optional<Position> ProducerHandle::finish(Ending ending, Duration timeout) {

@@ -3,17 +3,19 @@
 #include <deque>
 
 #include "client/client.h"
-#include "client/core/producer_core.h"
+#include "client/core/striped_producer.h"
 #include "client/stream_handle.h"
 #include "runtime/latest.h"
 
 namespace seamgrid {
 
-/// The users' side of a `ProducerCore`. It checks each batch, and bounds what is unacknowledged.
+/// The users' side of a `ProducerCore` or a `StripedProducer`. It checks each batch, and bounds what is
+/// unacknowledged.
 class ProducerHandle final : public StreamHandle {
  public:
+  /// See `StreamOptions::shot_length`.
   ProducerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
-                 std::shared_ptr<const Model> model);
+                 std::shared_ptr<const Model> model, std::optional<Round> shot_length = {});
   ~ProducerHandle() override;
 
   /// Waits until it has fenced earlier producers and found the stream's end. False on a timeout.
@@ -64,7 +66,8 @@ class ProducerHandle final : public StreamHandle {
   std::optional<Refusal> wait_for_room(Duration timeout);
   /// For a caller that waits until each `take` is saved, since rounds can't be taken back. From now on
   /// `wait_for_room` also waits while the nodes say that they would refuse, and the batches of a `take`
-  /// travel as one if they fit. The nodes admit a batch whole, so they then seldom refuse what was taken.
+  /// travel as one if they fit. The nodes admit a batch whole, so they then seldom refuse what was taken. For
+  /// a striped stream, this and the next do nothing.
   void refuse_ahead();
   /// Asks the replicas to admit these batches, which are to be taken next, as if they were one.
   /// Says why if no majority will just now, and throws `Error` if none ever would.
@@ -87,8 +90,10 @@ class ProducerHandle final : public StreamHandle {
     std::string failure;
   };
 
-  /// On the loop.
+  // These two are called on the loop.
   void publish();
+  decltype(auto) with_core(const auto& use) { return striped_ ? use(*striped_) : use(*core_); }
+
   std::optional<Position> finish(Ending ending, Duration timeout);
 
   // These are called with the lock.
@@ -117,7 +122,8 @@ class ProducerHandle final : public StreamHandle {
   Latest<Status> status_;
 
   // The loop's.
-  std::unique_ptr<ProducerCore> core_;
+  std::unique_ptr<ProducerCore> core_;  ///< It has either this or the next.
+  std::unique_ptr<StripedProducer> striped_;
   std::function<void(Round)> on_acknowledged_;
   uint64_t released_cost_ = 0;  ///< From the window.
 

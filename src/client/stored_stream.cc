@@ -1,6 +1,7 @@
 #include "client/stored_stream.h"
 
 #include "client/change_signal.h"
+#include "client/core/striped_consumer.h"
 #include "rounds/named_model.h"
 
 namespace seamgrid {
@@ -18,9 +19,13 @@ Response ask(ClientState& state, const Requests::Request& request) {
   return call.get(state.options().check_interrupt);
 }
 
+wire::Response look_up(ClientState& state, const StreamName& name, const Timeout& timeout) {
+  const wire::Find find{name.user, name.name, /*knows_stripes=*/true};
+  return ask(state, {find, timeout, std::hash<std::string>()(name.name)}).answer;
+}
+
 std::optional<StreamRecord> find_record(ClientState& state, const StreamName& name, const Timeout& timeout) {
-  return ask(state, {wire::Find{name.user, name.name}, timeout, std::hash<std::string>()(name.name)})
-      .answer.stream;
+  return look_up(state, name, timeout).stream;
 }
 
 /// Those with the most acknowledged rounds come first, going by a majority if one answers soon.
@@ -59,6 +64,7 @@ std::optional<wire::Glance> glance_at(ClientState& state, const StreamRecord& st
     found.cursor = std::ranges::max(all, {}, [](const wire::Glance& each) {
                      return each.cursor.progress.position;
                    }).cursor;
+    if (stream.substreams != 0) found.cursor = cursor_in_head(found.cursor);
     found.is_settled = std::ranges::all_of(all, &wire::Glance::is_settled);
     return found;
   }
@@ -90,6 +96,10 @@ void pause(ClientState& state, Duration time) {
 
 std::optional<StreamRecord> StoredStream::find(const Timeout& timeout) const {
   return find_record(*client_, name_, timeout);
+}
+
+ClusterVersion StoredStream::cluster_version(const Timeout& timeout) const {
+  return look_up(*client_, name_, timeout).version;
 }
 
 bool StoredStream::check(const std::function<void(const wire::Glance&)>& check) const {

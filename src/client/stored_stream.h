@@ -13,6 +13,8 @@ class StoredStream {
       : client_(std::move(client)), name_(std::move(name)) {}
 
   std::optional<StreamRecord> find(const Timeout& timeout = {Clock::now(), Client::kCatalogTimeout}) const;
+  /// As a node knows it after looking for the stream. An earlier release's says `k1`.
+  ClusterVersion cluster_version(const Timeout& timeout) const;
   /// See `Client::check_stream`.
   bool check(const std::function<void(const wire::Glance&)>& check) const;
   /// The notes (rounds/notes.h) of the batches that the glance's cursor still needs, and perhaps of later

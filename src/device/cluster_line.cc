@@ -155,7 +155,8 @@ class ClusterLine final : public Line {
       if (exists && opening.first_noise) sides_.reserve(opening.first_noise(stored), stored, notes);
     };
     return options.cluster->open_producer_handle(
-        name_, model, {.rule = options.rule, .low_latency = options.low_latency}, before_fencing);
+        name_, model, {.rule = options.rule, .low_latency = options.low_latency, .substreams = 1},
+        before_fencing);
   }
 
   /// Only the stream's latest device can save a cursor.

@@ -216,7 +216,8 @@ class PartConsumer {
       throw Error("{}: can't confirm round {}, having read up to round {}", stream.title(), receipt.end.round,
                   taken_until_.round);
     }
-    if (const size_t room = kMaxCursorState - std::min(header_size(/*is_marked=*/true), kMaxCursorState);
+    if (const size_t room =
+            stream.most_state() - std::min(header_size(/*is_marked=*/true), stream.most_state());
         own_state.size() > room) {
       throw Error("the state has {} bytes, but at most {} can be saved", own_state.size(), room);
     }

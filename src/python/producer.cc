@@ -230,15 +230,19 @@ void bind_producer(nb::module_& module) {
           "__init__",
           [](ArrayProducer* self, Client& client, const StreamName& name, const Model& model,
              std::optional<std::string_view> rule, bool background, std::optional<Round> rounds_per_shot,
-             bool blocks, bool saves_each_call, uint64_t measurements, bool low_latency) {
+             bool blocks, bool saves_each_call, uint64_t measurements, bool low_latency,
+             std::optional<uint32_t> substreams) {
             const StreamOptions stream{.rule = rule ? std::optional(parse_rule(*rule)) : std::nullopt,
                                        .background = background,
-                                       .low_latency = low_latency};
+                                       .low_latency = low_latency,
+                                       .substreams = substreams,
+                                       .shot_length = rounds_per_shot.value_or(model.source_length())};
             new (self) ArrayProducer(client, name, model,
                                      {stream, rounds_per_shot, blocks, saves_each_call, measurements});
           },
           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg("blocks"),
-          nb::arg("saves_each_call"), nb::arg("measurements"), nb::arg("low_latency"), WithoutGil())
+          nb::arg("saves_each_call"), nb::arg("measurements"), nb::arg("low_latency"),
+          nb::arg("substreams").none(), WithoutGil())
       .def_prop_ro("position",
                    [](const ArrayProducer& self) {
                      self.handle().next();  // It throws if the stream has failed.

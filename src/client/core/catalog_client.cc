@@ -281,6 +281,14 @@ Pending CatalogClient::create(StreamRecord wanted, Blob model, Timeout timeout, 
   return std::make_shared<Creation>(*this, std::move(wanted), std::move(model), timeout, std::move(done));
 }
 
+Pending CatalogClient::find_striped(const StreamRecord& head, Callback<wire::Response> done) {
+  return requests_.ask_any(
+      {wire::Find{head.user, head.name, /*knows_stripes=*/true}, for_ever(loop_.now()), head.id},
+      [done = std::move(done)](Result<Response> result) {
+        result.index() == 0 ? done(std::move(std::get<0>(result).answer)) : done(std::get<1>(result));
+      });
+}
+
 Pending CatalogClient::download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done) {
   return std::make_shared<Download>(*this, stream, timeout, std::move(done));
 }

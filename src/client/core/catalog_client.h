@@ -15,6 +15,8 @@ class CatalogClient {
   /// node may fail first, so this goes on seeing that some node has it: keep it until the stream's producer
   /// is open.
   Pending create(StreamRecord wanted, Blob model, Timeout timeout, Callback<StreamRecord> done);
+  /// The stream that has this head's name now, and its sets.
+  Pending find_striped(const StreamRecord& head, Callback<wire::Response> done);
   Pending download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done);
   /// Sees that some node has the model of a stream that exists.
   Pending supply_model(const StreamRecord& stream, Blob model, Timeout timeout,

@@ -4,6 +4,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <string>
 #include <variant>
 
 #include "base/clock.h"
@@ -35,5 +36,15 @@ struct Timeout {
   Time start;
   Time deadline;
 };
+
+/// For a step of a stream that is open, which waits out any outage.
+inline Timeout for_ever(Time now) { return {now, std::chrono::years(100)}; }
+
+/// What the `Error` of a `Result` says.
+inline std::string reason_of(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const std::exception& thrown) {
+  return thrown.what();
+}
 
 }  // namespace seamgrid

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "catalog/stripe_sets.h"
+#include "client/core/consumer_core.h"
+#include "stripes/merger.h"
+
+namespace seamgrid {
+
+/// The rest of a head's cursor is for the position.
+constexpr size_t kMaxStripedCursorState = 4000;
+
+/// The whole stream's cursor, from the one that its head has. It names no `first_needed` round. Throws
+/// `Error` if that is malformed.
+roundlog::SavedCursor cursor_in_head(const roundlog::SavedCursor& of_head);
+
+/// The consumer of a striped stream, on a loop. Its methods and its status are those of `ConsumerCore`.
+///
+/// The head has the one cursor that counts, and claiming that is the fence. The substreams' cursors only let
+/// the nodes discard rounds, and never pass what the head has saved.
+class StripedConsumer {
+ public:
+  using Status = ConsumerCore::Status;
+
+  /// It neither `waits` nor `needs_leave`.
+  StripedConsumer(ClientCore& core, StreamRecord head, std::shared_ptr<const Model> model,
+                  ConsumerCore::Options options);
+
+  const Status& status() const { return status_; }
+  const std::string& failure() const { return failure_; }
+
+  void make_room(int64_t cost);
+  void confirm(const roundlog::SavedCursor& cursor);
+
+ private:
+  struct Substream {
+    StreamRecord record;
+    std::unique_ptr<ConsumerCore> core;
+    bool is_reading = false;
+    std::deque<CorrectionBatch> unmerged;
+    int64_t merged_cost = 0;  ///< That the nodes haven't been told of.
+    Position received;
+    Position trimmed;
+    /// The save of the head's cursor that must succeed before its failure is acted on, or 0.
+    uint64_t awaited_save = 0;
+  };
+
+  /// Has `step` called soon. No substream may be destroyed from inside its own callback.
+  void wake() { timer_->set(core_.loop().now()); }
+  void step();
+  void follow_head();
+  void save_in_head(const roundlog::SavedCursor& cursor);
+  void find();
+  void on_found(const wire::Response& answer);
+  void open(uint32_t index);
+  void tend(uint32_t index);
+  void merge();
+  void trim(uint32_t index);
+  void delete_passed_set();
+  void fail(std::string reason);
+
+  ClientCore& core_;
+  const StreamRecord head_record_;
+  const std::shared_ptr<const Model> model_;
+  const ConsumerCore::Options options_;
+  ConsumerCore head_;
+  roundlog::SavedCursor last_cursor_;  ///< That the head has been given.
+  /// For each of the head's saves that isn't done: how many calls of `confirm` it covers.
+  std::deque<uint64_t> saving_;
+  uint64_t saves_ = 0;
+  uint64_t confirms_ = 0;
+  std::deque<StripeSet> sets_;  ///< As last found, less those that it has deleted since.
+  std::optional<SubstreamPlace> set_;
+  std::vector<Substream> substreams_;
+  std::optional<StripeMerger> merger_;  ///< Unset once the set is over.
+  Position position_;                   ///< After the last correction.
+  int64_t credit_ = ConsumerCore::kRoom;
+  bool wants_sets_ = true;
+  Time next_find_;
+  Duration find_wait_{};
+  Status status_;
+  std::string failure_;
+  Pending request_;
+  Pending deletion_;
+  const std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace seamgrid
