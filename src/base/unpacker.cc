@@ -1,8 +1,8 @@
 #include "base/unpacker.h"
 
 #include <bit>
-#include <cstring>
 
+#include "base/blob_copy.h"
 #include "base/error.h"
 
 namespace seamgrid {
@@ -12,14 +12,7 @@ void Unpacker::read(Bytes& bytes) {
   bytes.assign(view.begin(), view.end());
 }
 
-void Unpacker::read(Blob& blob) {
-  const ByteView view = body();
-  if (view.empty()) return void(blob = {});
-  auto bytes = std::make_shared_for_overwrite<uint8_t[]>(view.size());  // One allocation, with its count.
-  uint8_t* const start = bytes.get();
-  std::memcpy(start, view.data(), view.size());  // GCC 12 makes `ranges::copy` go byte by byte here.
-  blob = Blob(std::move(bytes), {start, view.size()});
-}
+void Unpacker::read(Blob& blob) { blob = copy_to_blob(body()); }
 
 Unpacker::Head Unpacker::rare_head(uint8_t tag) {
   const auto signed_head = [](int64_t number) {

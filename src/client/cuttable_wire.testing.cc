@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 
 namespace seamgrid {
 
@@ -29,6 +29,7 @@ void CuttableWire::throttle() {
 }
 
 bool CuttableWire::hold(Ends& ends, ByteView frame) {
+  if (wire::is_envelope(frame)) return true;
   const auto message = wire::decode<wire::ToNode>(frame);
   if (const auto* request = std::get_if<roundlog::Request>(&message)) {
     return std::holds_alternative<roundlog::Append>(request->body);

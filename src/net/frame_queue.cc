@@ -13,18 +13,17 @@ void FrameQueue::push_greeting() {
   size_ += open_.size() - begin;
 }
 
-void FrameQueue::push(ByteView frame) {
+void FrameQueue::push(ByteView start, std::span<const Blob> rest) {
+  constexpr size_t kLeastShared = 1024;  // A smaller blob costs less to copy.
   const size_t begin = begin_frame(open_);
-  open_.insert(open_.end(), frame.begin(), frame.end());
-  end_frame(begin, shared_.size());
-}
-
-void FrameQueue::push_framed(const Blob& framed) {
-  constexpr size_t kLeastShared = 1024;  // A smaller one costs less to copy.
-  size_ += framed.size();
-  if (framed.size() >= kLeastShared) return shared_.push_back({open_.size(), framed});
-  open_.insert(open_.end(), framed.view().data(), framed.view().data() + framed.size());
-  if (open_.size() >= kPartBytes) close_open_part();
+  const size_t shared_before = shared_.size();
+  const auto copy = [this](ByteView bytes) {
+    open_.insert(open_.end(), bytes.data(), bytes.data() + bytes.size());
+  };
+  copy(start);
+  for (const Blob& blob : rest)
+    blob.size() < kLeastShared ? copy(blob.view()) : shared_.push_back({open_.size(), blob});
+  end_frame(begin, shared_before);
 }
 
 void FrameQueue::end_frame(size_t begin, size_t shared_before) {

@@ -13,7 +13,8 @@ namespace seamgrid {
 class FrameQueue {
  public:
   void push_greeting();
-  void push(ByteView frame);
+  /// The frame is `start`, and then the `rest`, which other queues may share.
+  void push(ByteView start, std::span<const Blob> rest = {});
   /// The frame is what `pack` makes of the value.
   template <class T>
   void push_packed(const T& value) {
@@ -22,8 +23,6 @@ class FrameQueue {
     pack(value, open_, shared_);
     end_frame(begin, shared_before);
   }
-  /// One frame with its length and checksum, which several queues may share.
-  void push_framed(const Blob& framed);
   /// Moves all of `other` to the end of this.
   void splice(FrameQueue& other);
 

@@ -5,7 +5,7 @@
 #include "node/parts.h"
 #include "node/repeat_limit.h"
 #include "node/tail_limit.h"
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 #include "protocol/model_pieces.h"
 
 namespace seamgrid {
@@ -27,14 +27,21 @@ class Channel {
   void send(const Message& message) {
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (!connection_) return;
-    if (pending_.size() == 0) {
+    if (pending_bytes() == 0) {
       loop_.defer([this, alive = std::weak_ptr(alive_)] {
         if (!alive.expired()) flush();
       });
     }
-    wire::encode<wire::FromNode>(message, pending_);
     spoke_ = true;
+    if constexpr (std::is_same_v<Message, roundlog::Reply>) {
+      if (uses_envelopes_ && answers_.add(message)) return;
+    }
+    answers_.seal(pending_);
+    wire::encode<wire::FromNode>(message, pending_);
   }
+
+  /// From now on the usual answers to appends travel in envelopes.
+  void use_envelopes() { uses_envelopes_ = true; }
 
   /// Drops what `TailLimit` or `RepeatLimit` doesn't admit.
   void send(const roundlog::Reply& reply) {
@@ -52,7 +59,7 @@ class Channel {
     if (models_.size() == 1) send_next_piece();
   }
 
-  size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() + pending_.size() : 0; }
+  size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() + pending_bytes() : 0; }
   bool has_room_for_corrections() {
     const bool room = connection_ && queued_bytes() < kMaxQueuedCorrections;
     if (!room && !std::exchange(awaiting_room_, true)) {
@@ -72,7 +79,10 @@ class Channel {
   const std::shared_ptr<Connection>& connection() const { return connection_; }
 
  private:
+  size_t pending_bytes() const { return pending_.size() + answers_.size(); }
+
   void flush() {
+    answers_.seal(pending_);
     traffic_.bytes_to_clients += pending_.size();
     if (connection_) connection_->send(pending_);
   }
@@ -106,10 +116,12 @@ class Channel {
   Traffic& traffic_;
   const std::function<void()> on_room_;
   FrameQueue pending_;
+  wire::AnswerEnvelope answers_;       ///< It follows `pending_`.
   std::deque<wire::Response> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
   TailLimit tails_;
   RepeatLimit repeats_;
+  bool uses_envelopes_ = false;
   bool spoke_ = false;
   bool awaiting_room_ = false;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();

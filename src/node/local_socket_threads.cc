@@ -1,7 +1,6 @@
 #include "node/local_socket_threads.h"
 
 #include "net/frames_ahead.h"
-#include "protocol/frames.h"
 #include "system/loop_thread.h"
 
 namespace seamgrid {
@@ -29,9 +28,11 @@ class LocalSocketThreads::FarEnd : public std::enable_shared_from_this<FarEnd> {
     movable().ask_after_reads([this] { return pass_on(); });
     connection_->start({.on_frame =
                             [this](ByteView frame) {
-                              arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
-                              check_hash(arrivals_.back().message);
-                              arrived_bytes_ += frame.size() + sizeof(Arrival);
+                              const size_t known = arrivals_.size();
+                              read_arrivals(frame, arrivals_);
+                              for (Arrival& arrival : std::span(arrivals_).subspan(known))
+                                check_hash(arrival.message);
+                              arrived_bytes_ += frame.size() + (arrivals_.size() - known) * sizeof(Arrival);
                             },
                         .on_closed =
                             [this](const std::string& reason) {

@@ -86,7 +86,7 @@ void Session::reject(const std::string& reason) {
 
 void Session::on_frame(ByteView frame) {
   if (loan_) return loan_->receive(frame);
-  arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
+  read_arrivals(frame, arrivals_);
   if (std::holds_alternative<roundlog::Request>(arrivals_.back().message) &&
       arrivals_.size() < kPrefetchedTogether && ahead_ != nullptr && ahead_->has_next_frame())
     return;
@@ -121,6 +121,7 @@ void Session::receive(Arrival& arrival) {
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
+  if (arrival.was_in_envelope) channel_.use_envelopes();
   if (is_stranger_ && !std::holds_alternative<roundlog::PeerMessage>(message) &&
       !std::holds_alternative<wire::Ping>(message))
     return;

@@ -1,14 +1,22 @@
 #pragma once
 
 #include "net/movable_connection.h"
-#include "protocol/messages.h"
+#include "protocol/envelope.h"
 
 namespace seamgrid {
 
 struct Arrival {
   wire::ToNode message;
-  size_t bytes = 0;  ///< Of its frame.
+  size_t bytes = 0;  ///< Of its frame, or its part of that.
+  bool was_in_envelope = false;
 };
+
+/// Appends the frame's messages. Throws `Error` if it is malformed.
+inline void read_arrivals(ByteView frame, std::vector<Arrival>& arrivals) {
+  wire::read_frame_to_node(frame, [&](wire::ToNode&& message, size_t bytes) {
+    arrivals.push_back({std::move(message), bytes, wire::is_envelope(frame)});
+  });
+}
 
 /// Threads that do for a busy loop what needs none of its state: system calls, TLS, checksums and unpacking.
 /// A connection starts on the loop, where it costs no hand-offs, and moves when both are busy. It never moves

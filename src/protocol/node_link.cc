@@ -3,7 +3,7 @@
 #include "base/backoff.h"
 #include "net/delivery.h"
 #include "net/tls_session.h"
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 
 namespace seamgrid {
 namespace {
@@ -86,7 +86,10 @@ void NodeLink::dial(Time now) {
 }
 
 void NodeLink::on_frame(ByteView frame) {
-  auto message = wire::decode<wire::FromNode>(frame);
+  wire::read_frame_from_node(frame, [this](wire::FromNode& message) { receive(message); });
+}
+
+void NodeLink::receive(wire::FromNode& message) {
   last_heard_ = handlers_.now();
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) {
     note_rejection(rejected->reason);

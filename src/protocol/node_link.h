@@ -61,6 +61,7 @@ class NodeLink {
  private:
   void dial(Time now);
   void on_frame(ByteView frame);
+  void receive(wire::FromNode& message);
   void note_rejection(const std::string& reason);
   void hang_up(const std::string& reason);
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 
 namespace seamgrid::simulator {
 namespace {
@@ -133,6 +133,7 @@ class Client::Run {
 
 Client::Client(Cluster& cluster, HostId host) : cluster_(cluster), host_(host) {
   cluster.wires.host(host).tap_received = [&cluster](Bytes& frame) {
+    if (wire::is_envelope(frame)) return;
     auto message = wire::decode<wire::FromNode>(frame);
     const auto* const declined = std::get_if<wire::Declined>(&message);
     if (declined != nullptr && declined->ask_again) cluster.world.count("early corrections withdrawn");

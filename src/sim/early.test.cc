@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/setting.testing.h"
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 #include "sim/client.testing.h"
 
 namespace seamgrid::simulator {
@@ -11,6 +11,7 @@ namespace {
 
 /// As a client of an earlier release does, which has no such field.
 void take_none_early(Bytes& frame) {
+  if (wire::is_envelope(frame)) return;
   auto message = wire::decode<wire::ToNode>(frame);
   if (auto* const subscribe = std::get_if<wire::Subscribe>(&message)) subscribe->takes_early = false;
   frame = pack(message);

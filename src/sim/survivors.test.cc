@@ -4,7 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/setting.testing.h"
-#include "protocol/frames.h"
+#include "protocol/envelope.h"
 #include "sim/grey.testing.h"
 #include "sim/job.testing.h"
 
@@ -70,7 +70,8 @@ class LateMachine : public testing::Test {
     for (const NodeId node : cluster_.nodes()) {
       cluster_.wires.host(node).tap_served = [this, node](const Bytes& frame) {
         try {
-          bytes_.count(wire::decode<wire::ToNode>(frame), node);
+          wire::read_frame_to_node(frame,
+                                   [&](const wire::ToNode& message, size_t) { bytes_.count(message, node); });
         } catch (const Error&) {  // A node that borrows units speaks another protocol.
         }
       };

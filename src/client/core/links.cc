@@ -69,18 +69,10 @@ void Links::send_soonest(NodeId node, const roundlog::Request& request, const ro
                          SendQueue::Priority priority) {
   const std::optional<NodeId> via = view_.relay_for(node, request.stream, placement);
   if (via && view_.is_relay_quicker(node)) return send(*via, wire::Relay{node, request}, priority);
-  if (!std::holds_alternative<roundlog::Append>(request.body)) return send(node, request, priority);
-  send_append(node, request);
-  if (!via) return;
+  send(node, request, priority);
+  if (!via || !std::holds_alternative<roundlog::Append>(request.body)) return;
   if (const auto trial = view_.take_trial(node, loop_.now()))
     send(*via, wire::Relay{node, trial_like(request, *trial)});
-}
-
-void Links::send_append(NodeId id, const roundlog::Request& request) {
-  Node* const node = use(id);
-  if (node == nullptr || !node->takes_log()) return;
-  node->outbox.push_append(request, append_frames_);
-  handlers_.on_queued();
 }
 
 std::optional<Time> Links::flush(Time now, Duration longest_rest) {
@@ -283,6 +275,7 @@ void Links::receive(NodeId from, wire::FromNode& message) {
       for (auto& [id, node] : nodes_) node.link.redial_if_silent(now);
     }
     nodes_.at(from).welcomed = now;
+    if (welcome->program >= wire::kEnvelopesFrom) nodes_.at(from).outbox.use_envelopes();
     was_welcomed_ = true;
     set_members(welcome->members);
     review(now);

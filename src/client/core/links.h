@@ -108,7 +108,6 @@ class Links {
 
   /// Null if it is no member.
   Node* use(NodeId id);
-  void send_append(NodeId id, const roundlog::Request& request);
   bool is_down(NodeId id, Time now) const;
   /// The cluster's. A node of an older program has gone back, and can't read the catalog.
   ClusterVersion possible_version() const;
@@ -133,7 +132,6 @@ class Links {
   std::map<NodeId, Member> members_;
   std::set<NodeId> home_;
   std::map<NodeId, Node> nodes_;
-  AppendFrames append_frames_;
   bool was_welcomed_ = false;
   bool has_lost_link_ = false;  ///< Since the last tick.
   /// Of all nodes that ever had a link, since one may leave as it answers.

@@ -36,13 +36,13 @@ void SendQueue::hold_back(Waiting message) {
 }
 
 void SendQueue::take_part() {
-  for (; !backlog_.empty() && rounds_.size() < kPartBytes; backlog_.pop_front()) {
+  for (; !backlog_.empty() && ready_bytes() < kPartBytes; backlog_.pop_front()) {
     const Contents contents(backlog_.front());
     backlog_bytes_ -= contents.bytes;
     if (contents.has_entries && contents.pass < passes_.at(contents.way)) continue;
-    std::visit([this](const auto& message) { wire::encode<wire::ToNode>(message, rounds_); },
-               backlog_.front());
+    std::visit([this](const auto& message) { put_behind_rounds(message); }, backlog_.front());
   }
+  envelope_.seal(rounds_);
   if (backlog_.empty()) passes_.clear();
 }
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "client/core/append_frames.h"
+#include "protocol/envelope.h"
 #include "protocol/node_link.h"
 
 namespace seamgrid {
@@ -24,16 +24,14 @@ class SendQueue {
     if constexpr (std::is_constructible_v<Waiting, Message>) {
       if (is_backed_up()) return hold_back(message);
     }
-    wire::encode<wire::ToNode>(message, rounds_);
+    put_behind_rounds(message);
   }
 
-  /// The same for an append, which goes behind rounds.
-  void push_append(const roundlog::Request& request, AppendFrames& frames) {
-    is_backed_up() ? hold_back(request) : rounds_.push_framed(frames.of(request));
-  }
+  /// From now on appends travel in envelopes.
+  void use_envelopes() { uses_envelopes_ = true; }
 
   /// About the bytes that it holds.
-  size_t size() const { return urgent_.size() + rounds_.size() + backlog_bytes_; }
+  size_t size() const { return urgent_.size() + ready_bytes() + backlog_bytes_; }
 
   /// Gives the link all that is urgent and some rounds now, and the rest as it makes room. If the link loses
   /// its connection, the queue must be replaced.
@@ -42,17 +40,29 @@ class SendQueue {
  private:
   using Waiting = std::variant<wire::Ping, roundlog::Request, wire::Relay>;
 
-  bool is_backed_up() const { return !backlog_.empty() || rounds_.size() >= 2 * kPartBytes; }
+  size_t ready_bytes() const { return rounds_.size() + envelope_.size(); }
+  bool is_backed_up() const { return !backlog_.empty() || ready_bytes() >= 2 * kPartBytes; }
+  template <class Message>
+  void put_behind_rounds(const Message& message) {
+    if constexpr (std::is_same_v<Message, roundlog::Request>) {
+      if (uses_envelopes_ && std::holds_alternative<roundlog::Append>(message.body))
+        return envelope_.add(message, rounds_);
+    }
+    envelope_.seal(rounds_);
+    wire::encode<wire::ToNode>(message, rounds_);
+  }
   void hold_back(Waiting message);
   void take_part();
 
   FrameQueue urgent_;
   FrameQueue rounds_;
-  std::deque<Waiting> backlog_;  ///< It follows `rounds_`.
+  wire::AppendEnvelope envelope_;  ///< It follows `rounds_`.
+  std::deque<Waiting> backlog_;    ///< It follows both.
   size_t backlog_bytes_ = 0;
   /// The latest epoch and pass in the backlog, for each stream and the replica to which it is relayed, if
   /// any.
   std::map<std::pair<StreamId, std::optional<NodeId>>, std::pair<roundlog::Epoch, uint32_t>> passes_;
+  bool uses_envelopes_ = false;
   bool awaits_room_ = false;
 };
 

@@ -51,8 +51,10 @@ class SimulatedCluster::Wire final : public Connection, public std::enable_share
   void write_soon() {
     soon([this] {
       if (choked) return;
-      for (const Bytes& frame : take_frames(queued_))
-        cluster_.on_message(*this, wire::decode<wire::ToNode>(frame));
+      for (const Bytes& frame : take_frames(queued_)) {
+        wire::read_frame_to_node(
+            frame, [this](const wire::ToNode& message, size_t) { cluster_.on_message(*this, message); });
+      }
       for (const auto& action : std::exchange(waiting_, {})) action();
     });
   }
