@@ -83,6 +83,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Rates too low to count](decisions/splitting.md)
 - [The rounds that a user states for a file](decisions/stated-rounds.md)
 - [Stragglers: stopped units, giant windows and cold memory](decisions/stragglers.md)
+- [Decoding one stream on many machines](decisions/striped-streams.md)
 - [A disk that may have gone back votes nowhere until it is confirmed](decisions/suspect-disks.md)
 - [A sweep's numbers, and keeping them](decisions/sweep-results.md)
 - [The sweep's threads](decisions/sweep-threads.md)

@@ -10,6 +10,7 @@ import pytest
 
 import seamgrid as sg
 from client.test_python_streams import TIMEOUT, edges_of, memory, read_all
+from disks.test_catalog_disks import all_serve, put_back, start
 from harness import Cluster, release, wait_until
 
 
@@ -71,6 +72,28 @@ def test_whole_shots_are_counted_once_through_new_producers(cluster: Cluster) ->
         with pytest.raises(sg.Error, match="expected 1 to 64"):
             client.open_producer("other", circuit, substreams=0)
         corrections = read_all(client.open_consumer("shots"))
+    predictions = [part.observables for part in corrections if part.completes_shot]
+    assert np.array_equal(predictions, sg.Decoder(sg.Model.from_stim_circuit(circuit)).decode_batch(events))
+
+
+def test_recover_brings_a_striped_stream_back_from_one_disk(cluster: Cluster) -> None:
+    cluster.up("--units", 1)
+    circuit = memory(9)
+    events = circuit.compile_detector_sampler(seed=3).sample(2000)
+    with sg.Cluster(cluster.file) as client:
+        client.open_producer("qpu", circuit, substreams=3).append_shots(events[:1000])
+    wait_until(lambda: all_serve(cluster))
+    cluster.down()
+    for node in (0, 1):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1, 2)
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+    with sg.Cluster(cluster.file) as client:
+        producer = client.open_producer("qpu", circuit)
+        assert producer.position.shot == 1000
+        producer.append_shots(events[1000:])
+        producer.close(TIMEOUT)
+        corrections = read_all(client.open_consumer("qpu"))
     predictions = [part.observables for part in corrections if part.completes_shot]
     assert np.array_equal(predictions, sg.Decoder(sg.Model.from_stim_circuit(circuit)).decode_batch(events))
 
