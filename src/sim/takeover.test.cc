@@ -76,7 +76,7 @@ struct GreyJob : testing::Test, Night {
 
 TEST_F(GreyJob, AKillCostsLittleAndTheReturnNothing) {
   cluster.server(2).kill();
-  EXPECT_LE(worst_lag_in(2s), 300ms);
+  EXPECT_LE(worst_lag_in(2s), 100ms);
   EXPECT_EQ(takeovers, kStreams / 5);
   for (const NodeId node : {0, 1, 3, 4}) EXPECT_LE(streams_on(node), 4);
   cluster.server(2).start();
@@ -85,13 +85,13 @@ TEST_F(GreyJob, AKillCostsLittleAndTheReturnNothing) {
 
 TEST_F(GreyJob, SoDoesAGeneratorsCrash) {
   job.crash_generator(2);
-  EXPECT_LE(worst_lag_in(1s), 300ms);
+  EXPECT_LE(worst_lag_in(1s), 100ms);
   expect_a_return_that_nobody_feels(2, 5s);
 }
 
 TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
   for (const NodeId node : {2, 3}) cluster.server(node).lose_power();
-  EXPECT_LE(worst_lag_in(2s), 600ms);
+  EXPECT_LE(worst_lag_in(2s), 200ms);
   EXPECT_EQ(takeovers, 2 * kStreams / 5);
   for (const NodeId node : {2, 3}) cluster.server(node).start();
   expect_a_return_that_nobody_feels(2, 8s);
@@ -99,13 +99,13 @@ TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
 
 TEST_F(GreyJob, SoDoesAPause) {
   cluster.hold(2s, cluster.server(2).pause());
-  EXPECT_LE(worst_lag_in(1900ms), 600ms);
+  EXPECT_LE(worst_lag_in(1900ms), 200ms);
   expect_a_return_that_nobody_feels(2, 12s);
 }
 
 TEST_F(GreyJob, SoDoesASilentCut) {
   cluster.hold(2s, cluster.server(2).cut_off());
-  EXPECT_LE(worst_lag_in(1900ms), 600ms);
+  EXPECT_LE(worst_lag_in(1900ms), 200ms);
   expect_a_return_that_nobody_feels(2, 12s);
 }
 
