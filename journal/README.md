@@ -50,6 +50,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A replica that is merely late, and what a batch costs it](decisions/late-replicas.md)
 - [Decoding a window while its rounds come](decisions/legs.md)
 - [Who owns a local cluster](decisions/local-clusters.md)
+- [A generator reaches its own node through shared memory](decisions/local-link.md)
 - [A log that nobody reads](decisions/log-queue.md)
 - [The round log](decisions/log.md)
 - [Longer turns for jobs](decisions/longer-turns.md)
@@ -72,6 +73,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The decode rule](decisions/rule.md)
 - [The scheduler: units pull, and shares decide who waits](decisions/scheduler.md)
 - [Settling a window across units](decisions/settling.md)
+- [A silent machine's streams are taken after 120 ms](decisions/short-gaps.md)
 - [When a bare `rounds_per_shot` is taken](decisions/shot-lengths.md)
 - [Sick, old and foreign disks in the log](decisions/sick-disks.md)
 - [Sick and crowded nodes](decisions/sick-nodes.md)
@@ -106,6 +108,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The baseline, and the gain over it](measurements/baseline.md)
 - [What a stream and a batch cost a node](measurements/batch-cost.md)
 - [Tests that the fixes changed](measurements/changed-tests.md)
+- [Cheaper replication, on five machines](measurements/cheaper-replication-on-five-machines.md)
 - [What a generator and its client cost](measurements/client-cost.md)
 - [What the fixes of 0.4.0 cost a round](measurements/cost-of-fixes.md)
 - [What the fixes cost the night](measurements/cost-of-the-fixes.md)

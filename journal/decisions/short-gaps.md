@@ -1,0 +1,45 @@
+# A silent machine's streams are taken after 120 ms
+
+## The problem
+
+After a power loss or a silent cut, a job waited 0.35 s, and up to 1.2 s if two machines went at once. A trace showed that 85% of the first figure was the fixed patience of 250 ms.
+The second came from the spare batons, which only the first heir got. If that died too, the second heir began at the saved cursor, up to a second back.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A patience of 50 ms, with beats every 12 ms | Tried earlier: 105 to 149 ms. But that one figure also judges streams that are held up, and a machine that is stopped for 40 ms of every 100 would pass it. Beats would cost four times as much. Not taken. |
+| The client's detector, which suspects a node in 15 to 40 ms | It suspects a stuttering machine ten times a second, which is right for a hedge and wrong for a takeover. Waiting until the suspicion has lasted is again a silence of about 100 ms. Not built. |
+| **A second, shorter limit, for a machine from which nothing comes at all** | Chosen. It needs no new message, since the voter's own replicas already show a peer's rounds. |
+
+A peer is *silent* after 120 ms without a beat, and without new rounds of any stream that it claims. One whose beats were lately late gets four times that delay, up to the old 250 ms. So a busy host is still shunned and hands its streams over, while a quiet machine's death shows early.
+Rounds can prolong a peer's presence, but can't end a silence. Otherwise the first heir's rounds would make the dead machine seem alive, and the other voters would take their votes back.
+
+Votes and closed links are now acted on as they come, and not at the next tick. Both heirs get the batons.
+
+## The gain
+
+The worst lag in the simulator, in ms, with the real stream runner and seed 0.
+
+| One machine of five | Before | Now |
+|---|---|---|
+| Is killed | 35 | 27 |
+| Loses its generator | 34 | 20 |
+| Pauses | 277 | 143 |
+| Is cut off | 278 | 142 |
+| Loses power, with another | 288 | 145 |
+
+The kills show what acting at once gains, and the other rows mostly the shorter limit. [Real machines](../measurements/cheaper-replication-on-five-machines.md) take longer.
+
+## What failed
+
+**Batons to both heirs, always.** A baton has about 1.3 kB. On links of 20 kB/s the second copy delayed the beats, which raised the patience, and `JobOnSlowLinks.StillMovesTheStreamsOfAMachineThatIsCutOff` failed on 8 seeds of 12.
+Now none is sent while most beats are late. That test's limit is passed on 3 seeds of 40, and was on 4 of 40 before these changes.
+
+**A test that passed by luck.** `worst_lag_in` took a stream for stalled only if it got no correction at all. One that came just after the fault hid a stall of 3 s. It now looks at the second half of the time.
+
+## What is left
+
+A heir judges again all that followed its baton, and that counts as lag. With a hundred streams a baton is up to 150 ms old. Sending them four times as often would add about 10 MB/s to each machine, for lag in a second that is excused anyway.
+A quiet machine that stalls for over 120 ms now loses its streams, where it took 250.
