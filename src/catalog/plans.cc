@@ -303,6 +303,13 @@ size_t promised_streams(const Catalog& catalog, const std::string& user) {
   return promised;
 }
 
+/// With fewer than five replicas, a lost disk and a bad block could take all of a majority's copies.
+bool may_be_thin(const StreamRecord& stream, ClusterVersion version, const ClusterFile& cluster) {
+  constexpr size_t kLeastThinReplicas = 5;
+  return cluster.jobs_are_thin && version >= ClusterVersion::k6 && stream.job_run != 0 &&
+         !stream.low_latency && stream.replicas.size() >= kLeastThinReplicas;
+}
+
 }  // namespace
 
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
@@ -352,6 +359,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = choose_replicas(stream, context, edit);
+  stream.is_thin = may_be_thin(stream, catalog.version, context.cluster);
   edit.create(std::move(stream));
 }
 

@@ -80,6 +80,29 @@ TEST_F(Plans, PreferNodesThatHaveJustReturnedToSilentOnes) {
     EXPECT_THAT(stream.replicas, testing::Each(testing::Ge(2)));
 }
 
+TEST_F(Plans, MakeOnlyJobsStreamsThinAndOnlyOnceEveryNodeKnowsHow) {
+  found(5, 0);
+  const auto is_thin = [&](StreamRecord wanted) {
+    wanted.user = "ada";
+    wanted.name = std::to_string(revision_);
+    wanted.model_id = "model";
+    run([&](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, context_, edit); });
+    return catalog_.stream("ada", wanted.name)->is_thin;
+  };
+  cluster_.jobs_are_thin = true;
+  run([](CatalogEdit& edit) { edit.raise_version(ClusterVersion::k5); });
+  EXPECT_FALSE(is_thin({.job_run = 1}));
+  run([](CatalogEdit& edit) { edit.raise_version(ClusterVersion::k6); });
+  EXPECT_TRUE(is_thin({.job_run = 1}));
+  EXPECT_FALSE(is_thin({.is_thin = true}));
+  EXPECT_FALSE(is_thin({.job_run = 1, .low_latency = true}));
+  cluster_.replicas = 3;
+  EXPECT_FALSE(is_thin({.job_run = 1}));
+  cluster_.replicas = 0;
+  cluster_.jobs_are_thin = false;
+  EXPECT_FALSE(is_thin({.job_run = 1}));
+}
+
 /// With the head of a striped stream.
 class StripedPlans : public Plans {
  protected:

@@ -96,9 +96,9 @@ uint64_t read_id(const TomlValue& value) {
 }
 
 TomlTable read_table(const Path& path) {
-  return TomlTable::read(
-      path, kClusterFileVersion,
-      {"version", "name", "id", "replicas", "resume", "credentials", "page_host", "limits", "nodes"});
+  return TomlTable::read(path, kClusterFileVersion,
+                         {"version", "name", "id", "replicas", "resume", "job_copies", "credentials",
+                          "page_host", "limits", "nodes"});
 }
 
 void write_with_credentials(const Path& path, const ClusterFile& cluster, const std::string& credentials) {
@@ -106,6 +106,7 @@ void write_with_credentials(const Path& path, const ClusterFile& cluster, const 
   if (cluster.id) text += fmt::format("id = {}\n", toml_quoted(id_text(*cluster.id)));
   if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
   if (cluster.resumes_with_all) text += "resume = \"all\"\n";
+  if (cluster.jobs_are_thin) text += "job_copies = \"majority\"\n";
   if (!cluster.credentials.empty()) text += fmt::format("credentials = {}\n", toml_quoted(credentials));
   text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
   for (const auto& [key, bytes] : byte_limits(cluster.limits)) {
@@ -173,6 +174,10 @@ ClusterFile read_cluster_file(const Path& path) {
     cluster.resumes_with_all = given->text() == "all";
     if (!cluster.resumes_with_all && given->text() != "majority")
       given->fail(R"(must be "majority" or "all")");
+  }
+  if (const auto given = table.find("job_copies")) {
+    cluster.jobs_are_thin = given->text() == "majority";
+    if (!cluster.jobs_are_thin && given->text() != "all") given->fail(R"(must be "all" or "majority")");
   }
   if (const auto given = table.find("page_host")) cluster.page_host = given->text();
   if (const auto given = table.find("limits")) cluster.limits = read_limits(*given);

@@ -32,6 +32,7 @@ TEST_F(ClusterFiles, ReadWhatWasWritten) {
                                 member_at(7, {"192.0.2.1", 7400})},
                       .replicas = 3,
                       .resumes_with_all = true,
+                      .jobs_are_thin = true,
                       .credentials = directory_.path() / "keys"};
   cluster.nodes[1].page_port = 80;
   cluster.nodes[1].rack = "r3";
@@ -54,6 +55,12 @@ TEST_F(ClusterFiles, NameWhomARestartAwaitsOnlyIfThatIsAll) {
   write_cluster_file(path_, read(head_ + "resume = 'majority'\n" + node_));
   EXPECT_THAT(std::string(text_of(read_file(path_))), testing::Not(testing::HasSubstr("resume")));
   expect_error(head_ + "resume = 'most'\n" + node_, "3");
+}
+
+TEST_F(ClusterFiles, NameJobsCopiesOnlyIfThoseAreAMajority) {
+  write_cluster_file(path_, read(head_ + "job_copies = 'all'\n" + node_));
+  EXPECT_THAT(std::string(text_of(read_file(path_))), testing::Not(testing::HasSubstr("job_copies")));
+  expect_error(head_ + "job_copies = 'most'\n" + node_, "3");
 }
 
 TEST_F(ClusterFiles, AreChangedThroughALink) {

@@ -58,7 +58,7 @@ bool Health::is_catching_up(const Replica& replica) const {
 
 Index Health::saved_entries(const Replica& replica) const {
   if (!has_all_models(host_, replica)) return 0;
-  Index saved = std::min(replica.commit(), replica.first_thin());
+  Index saved = replica.commit();
   while (saved > replica.first() && replica.slot(saved - 1).frame > store_.journal().synced_frame()) --saved;
   return saved;
 }

@@ -134,8 +134,7 @@ struct StreamView {
 struct EntryCounts {
   Index taken = 0;
   Index committed = 0;
-  Index saved =
-      0;  ///< Committed and synced, so that this disk alone could give them back. 0 without the model.
+  Index saved = 0;  ///< Committed and synced, thin ones included. 0 without the model.
 };
 
 /// A reader's place in a stream. The first batch is the one that holds `from`, or starts there.

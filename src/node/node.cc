@@ -152,6 +152,11 @@ class Node::State final : roundlog::Host {
     return program_models_.has(stream, id);
   }
 
+  bool takes_thin_entries(StreamId stream) const override {
+    const HeldStream* const held = streams_.find(stream);
+    return held != nullptr && has_thin_entries(held->record);
+  }
+
   bool turns_clients_away() const override { return parts_.turns_clients_away(); }
 
   /// Those who were turned away may have come for any of them.

@@ -16,6 +16,9 @@ inline bool may_wait_long(const StreamRecord& stream) {
   return stream.job_run != 0 && !stream.low_latency && !stream.background;
 }
 
+/// `recover` may hand a job's stream to its user, whose word for an entry's bytes no replica takes.
+inline bool has_thin_entries(const StreamRecord& stream) { return stream.is_thin && stream.job_run != 0; }
+
 /// Until the node has a catalog, there is one cell.
 inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
   roundlog::ClusterInfo info{

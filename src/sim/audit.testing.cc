@@ -59,11 +59,50 @@ Catalog newest_catalog(Cluster& cluster) {
   return newest;
 }
 
+namespace {
+
+using Disks = std::map<NodeId, roundlog::Replayed>;
+
+/// Each thin entry that no disk has released must have its bytes on a majority.
+void audit_thin_entries(World& world, const StreamRecord& record, const Disks& disks) {
+  std::map<uint64_t, std::vector<NodeId>> holders;  // By each entry's hash.
+  std::map<uint64_t, Round> ends_of_thin;
+  Round needed_from = 0;
+  for (const auto& [node, disk] : disks) {
+    const auto found = disk.replicas.find(record.id);
+    if (found == disk.replicas.end()) continue;
+    const roundlog::Replica& replica = found->second;
+    needed_from =
+        std::max({needed_from, replica.votes.released.first_needed, replica.start().position().round});
+    for (roundlog::Index index = replica.first(); index < replica.end(); ++index) {
+      const roundlog::Slot& slot = replica.slot(index);
+      if (slot.omitted) {
+        ends_of_thin[slot.hash] = slot.extent.end().round;
+      } else {
+        holders[slot.hash].push_back(node);
+      }
+    }
+  }
+  for (const auto& [hash, end] : ends_of_thin) {
+    if (end <= needed_from) continue;
+    world.count("thin entry audited");
+    const std::vector<NodeId>& nodes = holders[hash];
+    require(
+        roundlog::is_majority(record.replicas, [&](NodeId node) { return roundlog::contains(nodes, node); }),
+        "{}: the bytes before round {} are on only {} disks", record.name, end, nodes.size());
+  }
+}
+
+}  // namespace
+
 void audit_disks(Cluster& cluster, std::deque<Client>& clients) {
   const Catalog newest = newest_catalog(cluster);
-  std::map<NodeId, roundlog::Replayed> disks;
+  Disks disks;
   for (const NodeId node : cluster.nodes())
     disks[node] = roundlog::sim::replay_copy(cluster.world, cluster.server(node).image().journal);
+  for (const auto& [id, record] : newest.streams) {
+    if (record.is_thin && record.moving_to.empty()) audit_thin_entries(cluster.world, record, disks);
+  }
   for (const auto& [name, stream] : streams_by_name(clients)) {
     const StreamRecord* const record = stream->stage == Stream::Stage::kRunning
                                            ? newest.stream(stream->checker.record().value().id)

@@ -45,7 +45,10 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
       world(seed),
       wires(world, options.network),
       etcd_dice(~seed),
-      file{.name = "simulated", .replicas = options.replicas, .limits = options.limits},
+      file{.name = "simulated",
+           .replicas = options.replicas,
+           .jobs_are_thin = options.jobs_are_thin,
+           .limits = options.limits},
       ids_([this] { return world.below(UINT64_MAX); }),
       log_(take_over_log(world, options.tracing)) {
   world.tracing = options.tracing;

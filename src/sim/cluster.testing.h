@@ -11,6 +11,7 @@ struct ClusterOptions {
   NodeId nodes = 3;
   uint32_t replicas = 0;
   uint32_t racks = 0;  ///< See `Cluster::deal_to_racks`.
+  bool jobs_are_thin = false;
   Limits limits;
   NetworkOptions network;
   UnitOptions units;

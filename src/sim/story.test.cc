@@ -31,6 +31,21 @@ TEST(Stories, KeepEveryPromise) {
   }
 }
 
+TEST(ThinStories, KeepEveryPromise) {
+  constexpr uint64_t kQuickSeeds = 8;
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", kQuickSeeds);
+  Counters counters;
+  for (uint64_t seed = first; seed < first + seeds; seed++) {
+    const Verdict verdict = run_thin_story(seed, seeds == 1);
+    if (!verdict.violation.empty()) ADD_FAILURE() << "seed " << seed << ", " << verdict.violation;
+    for (const auto& [what, count] : verdict.counters) counters[what] += count;
+  }
+  for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
+  if (seeds < kQuickSeeds) return;
+  for (const char* usual : {"job counted", "thin entry audited"}) EXPECT_GT(counters[usual], 0) << usual;
+}
+
 TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
   const Verdict first = run_story(1);
   EXPECT_NE(run_story(0).digest, first.digest);

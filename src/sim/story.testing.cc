@@ -56,7 +56,7 @@ class Story : public Scene {
   void run() override {
     begin();
     if (has_racks()) audit_first_placements();
-    if (world_.chance(0.4)) job_.submit();
+    if (cluster.file.jobs_are_thin || world_.chance(0.4)) job_.submit();
     suffer_passing_faults();
     if (world_.chance(0.3)) suffer_passing_faults();
     suffer_lasting_faults();
@@ -167,12 +167,7 @@ class Story : public Scene {
   Faults faults_;
 };
 
-}  // namespace
-
-Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
-  ClusterOptions options = draw_cluster(seed);
-  options.bug = bug;
-  options.tracing = tracing;
+Verdict tell(uint64_t seed, const ClusterOptions& options) {
   std::vector<DiskImage> foreign_disks;
   try {
     if (seed % 5 == 0) foreign_disks = disks_of_another_cluster(seed, options);
@@ -180,6 +175,23 @@ Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
     return {fmt::format("in an earlier cluster, without faults: {}", error.what())};
   }
   return Story(seed, options, std::move(foreign_disks)).judge();
+}
+
+}  // namespace
+
+Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
+  ClusterOptions options = draw_cluster(seed);
+  options.bug = bug;
+  options.tracing = tracing;
+  return tell(seed, options);
+}
+
+Verdict run_thin_story(uint64_t seed, bool tracing) {
+  ClusterOptions options =
+      draw_cluster(8 * seed + (seed % 3 == 0 ? 7 : 1));  // The shapes with five replicas.
+  options.jobs_are_thin = true;
+  options.tracing = tracing;
+  return tell(seed, options);
 }
 
 }  // namespace seamgrid::simulator

@@ -14,5 +14,7 @@ struct Verdict {
 
 /// Draws a cluster, its users and its faults from the seed, and runs them. See docs/internals/simulator.md.
 Verdict run_story(uint64_t seed, Bug bug = Bug::kNone, bool tracing = false);
+/// One with five replicas, and a job whose streams have thin entries.
+Verdict run_thin_story(uint64_t seed, bool tracing = false);
 
 }  // namespace seamgrid::simulator

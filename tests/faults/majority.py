@@ -18,6 +18,7 @@ from typing import Any
 @dataclass
 class Census:
     copies: Counter[int] = field(default_factory=Counter)  # How many batches have each number of copies.
+    holders: Counter[frozenset[int]] = field(default_factory=Counter)  # And each set of holders.
     short: list[str] = field(default_factory=list)  # The batches that are on no majority.
 
 
@@ -35,13 +36,17 @@ def count_copies(holdings: dict[int, str], acknowledged: dict[int, int] | None =
         replicas = max(copies.values(), key=lambda copy: copy["placement"])["replicas"]
         needed_from = max(copy["needed_from"] for copy in copies.values())
         entries = [(node, entry) for node, copy in copies.items() for entry in copy["entries"]]
-        held = Counter(entry["hash"] for node, entry in entries if entry["held"] and node in replicas)
+        held: dict[int, set[int]] = defaultdict(set)
+        for node, entry in entries:
+            if entry["held"] and node in replicas:
+                held[entry["hash"]].add(node)
         needed = {e["hash"]: e["end"] for _, e in entries if e["committed"] and e["end"] > needed_from}
         for mark, end in needed.items():
-            census.copies[held[mark]] += 1
-            if 2 * held[mark] <= len(replicas):
-                census.short.append(f"stream {stream}, before round {end}: {held[mark]} of {len(replicas)}")
-        safe = [e["end"] for _, e in entries if 2 * held[e["hash"]] > len(replicas)]
+            census.copies[len(held[mark])] += 1
+            census.holders[frozenset(held[mark])] += 1
+            if 2 * len(held[mark]) <= len(replicas):
+                census.short.append(f"stream {stream}, before round {end}: only on {sorted(held[mark])}")
+        safe = [e["end"] for _, e in entries if 2 * len(held[e["hash"]]) > len(replicas)]
         reached[stream] = max([needed_from, *safe])
     for stream, rounds in (acknowledged or {}).items():
         if reached[stream] < rounds:

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFastTick = 2ms;   // While corrections flow, so that a node's pause is noticed at once.
-constexpr Duration kSlowTick = 10ms;  // For the streams' timeouts.
+constexpr Duration kSlowTick = 10ms;  // For the consumers' timeouts.
 constexpr Duration kIdleTick = 1s;    // With no stream or request, only to follow the cluster's members.
 static_assert(kIdleTick < kHangUpAfter);
 
@@ -126,9 +126,9 @@ void ClientCore::tick() {
         if (stream != nullptr) stream->fail(*rejection);
       }
     }
-    while (const std::optional<size_t> alarm = alarms_.pop(now)) ends_[*alarm]->tick(now);
     consumers_.tick(now);
   }
+  while (const std::optional<size_t> alarm = alarms_.pop(now)) ends_[*alarm]->tick(now);
   idle_ = streams() == 0 && requests_.empty();
   timer_->set(now + (idle_ ? kIdleTick : consumers_.flowing(now) ? kFastTick : kSlowTick));
 }

@@ -1,6 +1,7 @@
 #include "client/core/producer_core.h"
 
 #include "base/error.h"
+#include "protocol/placement.h"
 
 namespace seamgrid {
 namespace {
@@ -21,6 +22,7 @@ ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<
       writer_(proposer_options(), core.loop().now(),
               [this](const auto& entry) { untold_.push_back(entry); }) {
   if (record_.temporary) writer_.stay_in_touch();
+  if (has_thin_entries(record_)) writer_.send_thin_entries();
 }
 
 bool ProducerCore::may_commit(const roundlog::Mark& mark) const {
