@@ -140,6 +140,7 @@ void Subscription::feed() {
     const DecodeOptions options{.rule = static_cast<Rule>(record.rule),
                                 .from = next_,
                                 .background = record.background,
+                                .low_latency = record.low_latency,
                                 .owner = owner_of(record.user),
                                 .grid = grid_,
                                 .on_crash =

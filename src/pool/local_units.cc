@@ -23,6 +23,7 @@ LocalUnits::LocalUnits(asio::io_context& io, const PoolOptions& options, const M
                        Handlers handlers)
     : io_(io),
       spin_(options.spin),
+      parcel_wait_(policy::kShortWait),
       handlers_(std::move(handlers)),
       backplane_(options.units),
       doorbell_(io, fcntl(backplane_.pool_eventfd().get(), F_DUPFD_CLOEXEC, 0)),
@@ -207,7 +208,7 @@ void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
   uint32_t for_boxes = 0;
   Duration of_parcels{};
   const auto for_parcels = [&] {
-    return static_cast<uint32_t>((of_parcels + policy::kShortWait - Duration(1)) / policy::kShortWait);
+    return static_cast<uint32_t>((of_parcels + parcel_wait_ - Duration(1)) / parcel_wait_);
   };
   for (const Priority priority : kPriorities) {
     if (class_for(priority) != worker_class) continue;
@@ -215,9 +216,8 @@ void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
       if (for_boxes + for_parcels() >= units) break;
       for (const Entry& entry : gang->entries) {
         if (!entry.is_open) continue;
-        gang->entries.size() > 1
-            ? void(for_boxes++)
-            : void(of_parcels += std::clamp(entry.cost, Duration(1), policy::kShortWait));
+        gang->entries.size() > 1 ? void(for_boxes++)
+                                 : void(of_parcels += std::clamp(entry.cost, Duration(1), parcel_wait_));
       }
     }
   }
@@ -225,9 +225,10 @@ void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
   Sleepers& sleepers = backplane_.sleepers(worker_class);
   for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
     const WorkerState& worker = workers_[backplane_.worker(unit, worker_class)];
-    const bool comes_soon =
-        worker.is_running && !sleepers.has(unit) && abs(worker.free_at - now) < policy::kShortWait;
-    if (comes_soon && (worker.held == 0 || wanted > for_boxes)) wanted--;
+    if (!worker.is_running || sleepers.has(unit)) continue;
+    const Duration until_free = abs(worker.free_at - now);
+    const bool suits_a_box = worker.held == 0 && until_free < policy::kShortWait;
+    if (suits_a_box || (wanted > for_boxes && until_free < parcel_wait_)) wanted--;
   }
   // Always the lowest, whose caches and memory are warm.
   for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {

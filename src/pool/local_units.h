@@ -26,6 +26,7 @@ class LocalUnits final : public OwnUnits {
   void poll(Time now) override;
   void note_takers(Time now) override;
   void wake_units(Time now) override;
+  void set_parcel_wait(Duration wait) override { parcel_wait_ = wait; }
   void tick(Time now) override;
   bool has_work() const override { return !gangs_.empty(); }
   std::vector<pid_t> pids() const override { return supervisor_.pids(); }
@@ -93,6 +94,7 @@ class LocalUnits final : public OwnUnits {
 
   asio::io_context& io_;
   const Duration spin_;
+  Duration parcel_wait_;
   const Handlers handlers_;
   Backplane backplane_;
   OrderStore orders_;

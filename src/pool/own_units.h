@@ -14,6 +14,8 @@ class OwnUnits : public Units {
   virtual void note_takers(Time now) = 0;
   /// Wakes units for what has been started. Call it before the thread sleeps.
   virtual void wake_units(Time now) = 0;
+  /// From now on, a whole parcel waits about this long for a unit that is awake, before another is woken.
+  virtual void set_parcel_wait(Duration /*wait*/) {}
   /// Looks for units that have stopped. Call it every few milliseconds while `has_work`.
   virtual void tick(Time now) = 0;
   virtual bool has_work() const = 0;

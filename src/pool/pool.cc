@@ -4,6 +4,7 @@
 #include "pool/own_units.h"
 #include "pool/remote/borrower.h"
 #include "pool/remote/lender.h"
+#include "pool/schedule/open_streams.h"
 #include "pool/stream/ordered_stream.h"
 
 namespace seamgrid {
@@ -47,6 +48,7 @@ struct Pool::State {
     dispatch_is_due = false;
     units->note_takers(now);
     scheduler.dispatch(now);
+    units->set_parcel_wait(streams.parcel_wait());
     units->wake_units(now);
     for (const auto& borrower : borrowers) borrowed_orders += borrower->flush();
     if (!(scheduler.has_work() || units->has_work()) || std::exchange(ticking, true)) return;
@@ -76,6 +78,7 @@ struct Pool::State {
   Scheduler scheduler;
   Lender lender;
   std::vector<std::shared_ptr<Borrower>> borrowers;
+  OpenStreams streams;
   bool dispatch_is_due = false;
   bool ticking = false;
   uint64_t streams_opened = 0;
@@ -97,9 +100,11 @@ std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model
       loop.post([reason] { throw Error("{}", reason); });
     };
   }
-  return std::make_unique<OrderedStream>(state_->loop, state_->scheduler,
-                                         std::bind_front(&State::dispatch_soon, state_.get()),
-                                         std::move(source), std::move(deliver));
+  const auto dispatch = [&state = *state_, counted = state_->streams.add(options.low_latency)] {
+    state.dispatch_soon();
+  };
+  return std::make_unique<OrderedStream>(state_->loop, state_->scheduler, dispatch, std::move(source),
+                                         std::move(deliver));
 }
 
 void Pool::set_share(uint64_t owner, const CpuShare& share) { state_->scheduler.set_share(owner, share); }

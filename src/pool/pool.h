@@ -74,6 +74,8 @@ struct DecodeOptions {
   Position from;
   /// Yields to the streams that have a clock to keep up with.
   bool background = false;
+  /// While such a stream is open, the pool wakes units readily.
+  bool low_latency = false;
   /// Units are shared among owners, and then equally among each owner's streams.
   uint64_t owner = 0;
   /// Unset, the planner chooses. A grid larger than the pool takes borrowed units too. If it finds too few

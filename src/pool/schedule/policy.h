@@ -95,6 +95,10 @@ constexpr uint32_t kLeastBoxRounds = 30;
 
 /// Waiting this long for a unit that is awake is better than waking another, which costs both sides 27 µs.
 constexpr Duration kShortWait = microseconds(300);
+/// With this many streams, parcels come in bursts, and waking a unit for each takes a tenth of the units'
+/// time. So they wait this long instead, unless a stream wants low latency. journal/decisions/wake-ups.md.
+constexpr uint32_t kManyStreams = 32;
+constexpr Duration kWaitAmongMany = milliseconds(2);
 
 /// How long a box polls for its neighbours before it sleeps. If that is less than a wake-up takes, the
 /// neighbour falls asleep in its turn, and each of a window's hundred exchanges costs one. A busy host
