@@ -75,7 +75,8 @@ struct GridCounts {
 /// any point, on the thread that started it.
 class WindowPart : public WindowEdges {
  public:
-  /// Takes a copy of a message from another part of the same window. Cheap.
+  /// A message from another part of the same window, aligned to four bytes. It reads it at once, or takes a
+  /// copy.
   virtual void receive(BoxIndex from, ByteView message) = 0;
   /// Does some work. Returns true if there is more to do without a new message. Call it once at the start,
   /// and after each `receive`.

@@ -9,7 +9,7 @@
 
 namespace seamgrid::pool {
 
-/// Covers the messages here, in pool/remote and in grid, and the layout of the `Backplane`.
+/// Covers the messages here, in pool/remote and in grid.
 constexpr uint32_t kPoolVersion = 6;
 
 /// Names one try at a task. A pool's ids rise from 1.

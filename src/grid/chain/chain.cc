@@ -1,6 +1,5 @@
 #include "grid/chain/chain.h"
 
-#include <functional>
 #include <ranges>
 
 #include "decode/half_pass.h"
@@ -111,7 +110,9 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
         memory_->from_twin.assign(reader.rest().begin(), reader.rest().end());
         break;
       default:
-        memory_->inboxes[from_slice < place_.slice ? kEarlier : kLater].add(heading, reader.rest(), now_);
+        const Side side = from_slice < place_.slice ? kEarlier : kLater;
+        if (heading.turn() == awaited_[side] && !finished()) return hear(side, heading, reader.rest());
+        memory_->inboxes[side].add(heading, reader.rest(), now_);
     }
   }
 
@@ -158,16 +159,14 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   }
 
   /// Returns whether both letters have come.
-  bool hear_both(const auto& hear) {
-    for (const Side side : kSides) {
-      if (const std::optional<ByteView> letter = take_letter(side)) hear(side, MessageReader(*letter));
-    }
+  bool hear_both() {
+    for (const Side side : kSides) hear_early_letters(side);
     return has_heard_all();
   }
 
   Progress advance() override {
     if (now_.kind == Heading::kLeftovers) {
-      if (!hear_both(std::bind_front(&Slice::hear_leftovers, &slice_))) return Progress::kWaiting;
+      if (!hear_both()) return Progress::kWaiting;
       slice_.pair_again();
       start_stride();
     }
@@ -178,8 +177,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       write_letters();
     }
     if (now_.kind == Heading::kEdges) {
-      const auto hear = [&](Side side, MessageReader edges) { slice_.hear_edges(side, part_, edges); };
-      if (!hear_both(hear)) return Progress::kWaiting;
+      if (!hear_both()) return Progress::kWaiting;
       return end_exchange() ? Progress::kFinished : Progress::kStuck;
     }
     if (!exchange()) return Progress::kWaiting;
@@ -262,10 +260,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   /// Returns whether it is complete.
   bool exchange() {
     for (const Side from : kSides) {
-      while (const std::optional<ByteView> letter = take_letter(from)) {
-        if (!letter->empty()) last_news_[from] = now_.stride;
-        slice_.hear(from, MessageReader(*letter));
-      }
+      hear_early_letters(from);
       const Side to = opposite(from);
       if (awaited_[from] != kNoTurn || !std::exchange(owes_sequel_[to], false)) continue;
       slice_.write_sequel(to, start_message(now_.kind, true));
@@ -279,14 +274,23 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     send_across(to);
   }
 
-  std::optional<ByteView> take_letter(Side side) {
-    const Inbox::Letter* letter =
-        awaited_[side] != kNoTurn ? memory_->inboxes[side].find(awaited_[side]) : nullptr;
-    if (letter == nullptr) return std::nullopt;
-    awaited_[side] = letter->heading.has_sequel != 0 ? awaited_[side] + 1 : kNoTurn;
-    counts_.exchanges = std::max(counts_.exchanges, letter->heading.hops);
-    if (side == kLater && place_.hands_transcript()) memory_->from_scout.add(letter->body);
-    return letter->body;
+  void hear_early_letters(Side from) {
+    while (awaited_[from] != kNoTurn) {
+      const Inbox::Letter* const letter = memory_->inboxes[from].find(awaited_[from]);
+      if (letter == nullptr) return;
+      hear(from, letter->heading, letter->body);
+    }
+  }
+
+  /// The one that is awaited.
+  void hear(Side from, const Heading& heading, ByteView letter) {
+    awaited_[from] = heading.has_sequel != 0 ? awaited_[from] + 1 : kNoTurn;
+    counts_.exchanges = std::max(counts_.exchanges, heading.hops);
+    if (from == kLater && place_.hands_transcript()) memory_->from_scout.add(letter);
+    if (now_.kind == Heading::kLeftovers) return slice_.hear_leftovers(from, MessageReader(letter));
+    if (now_.kind == Heading::kEdges) return slice_.hear_edges(from, part_, MessageReader(letter));
+    if (!letter.empty()) last_news_[from] = now_.stride;
+    slice_.hear(from, MessageReader(letter));
   }
 
   /// A neighbour's next half-pass is guided by the edges in its halo. After the last, the later one only

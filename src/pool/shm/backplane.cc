@@ -5,12 +5,13 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "pool/messages.h"
 #include "pool/shm/shared_file.h"
 
 namespace seamgrid::pool {
 namespace {
 
+/// Of all that a pool shares with its units.
+constexpr uint32_t kLayoutVersion = 7;
 constexpr size_t kHeaderBytes = size_t{2} << 20;
 /// Holds the answers for a few of the largest usual windows, so that a worker needn't wait for the pool.
 constexpr size_t kWorkerRingBytes = size_t{256} << 10;
@@ -51,7 +52,7 @@ Backplane::Backplane(uint32_t units)
   if (pool_eventfd_.get() < 0) throw_errno("making the pool's doorbell");
   if (ftruncate(memory_.get(), total_bytes(units)) != 0) throw_errno("sizing the units' shared memory");
   map();
-  header().label = {kPoolVersion, units};
+  header().label = {kLayoutVersion, units};
 }
 
 Backplane::Backplane(Fd memory, Fd pool_eventfd)
@@ -60,9 +61,9 @@ Backplane::Backplane(Fd memory, Fd pool_eventfd)
   if (pread(memory_.get(), &label, sizeof label, 0) != sizeof label) {
     throw Error("a unit has no pool to serve; only nodes and other commands start units");
   }
-  if (label.version != kPoolVersion) {
+  if (label.version != kLayoutVersion) {
     throw Error("the pool's shared memory has version {}, and this program reads {}; restart the node",
-                label.version, kPoolVersion);
+                label.version, kLayoutVersion);
   }
   units_ = label.units;
   map();

@@ -1,154 +1,132 @@
 #include "pool/shm/ring.h"
 
-#include <cstring>
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
 
 namespace seamgrid::pool {
 namespace {
 
-void fetch_for_writing(const void* line) {
-#ifdef __x86_64__
-  // The compiler would fetch it for reading, unless the whole program were built for newer processors.
-  asm volatile("prefetchw (%0)" : : "r"(line));
-#else
-  __builtin_prefetch(line, 1);
-#endif
-}
-
-/// Copies as much as fits.
-template <size_t kSize>
-void copy_cell(ByteView from, std::array<uint8_t, kSize>& to) {
-  if (from.size() >= kSize) {
-    std::memcpy(to.data(), from.data(), kSize);
-  } else {
-    std::copy(from.begin(), from.end(), to.data());
-  }
-}
+constexpr uint32_t kEvenLap = 0x2D3;
+constexpr uint32_t kOddLap = 0x32D;
+/// The processor's own prefetching takes over from there.
+constexpr size_t kMostFetchedBytes = 2048;
 
 }  // namespace
 
 Ring::Ring(std::span<uint8_t> memory)
     : header_(reinterpret_cast<Header*>(memory.data())),
-      cells_(reinterpret_cast<Cell*>(header_ + 1), (memory.size() - sizeof(Header)) / sizeof(Cell)) {}
+      cells_(memory.subspan(sizeof(Header), (memory.size() - sizeof(Header)) / kCellBytes * kCellBytes)) {
+  SG_CHECK(cells_.size() <= 1 << 20);  // A tag holds any record's size.
+}
 
-uint64_t Ring::find_end() const {
-  uint64_t end = header_->read;
-  for (Tag tag{}; (tag = cell(end)->tag).lap == lap_of(end);) end += cells_for(tag.size);
+Ring::Place Ring::place_of(uint64_t position) const {
+  return {position, &cells_[position % cells() * kCellBytes],
+          position / cells() % 2 == 0 ? kEvenLap : kOddLap};
+}
+
+Ring::Place Ring::after(const Place& record, size_t bytes) const {
+  const size_t taken = cells_for(bytes);
+  if (taken == cells_from(record)) return place_of(record.position + taken);
+  return {record.position + taken, record.cell + taken * kCellBytes, record.lap};
+}
+
+Ring::Place Ring::find_end() const {
+  Place end = place_of(header_->read);
+  while (end.has_record()) end = after(end, end.tag().load().size);
   return end;
 }
 
 void Ring::reset() {
-  header_->read = find_end();
+  header_->read = find_end().position;
   header_->writer_waits = false;
+}
+
+size_t RingWriter::room() const {
+  return std::min(room_until_ - next_.position, ring_.cells_from(next_)) * Ring::kCellBytes;
 }
 
 bool RingWriter::find_room() {
   Ring::Header& header = *ring_.header_;
   // Looks once more after raising the flag, in case the reader made room just before it.
   do {
-    room_until_ = header.read.load() + ring_.cells_.size();
-  } while (room_until_ == written_ && !header.writer_waits.exchange(true));
-  if (room_until_ == written_) return false;
+    room_until_ = header.read.load() + ring_.cells();
+  } while (room() == 0 && !header.writer_waits.exchange(true));
+  if (room() == 0) return false;
   if (header.writer_waits.load(std::memory_order_relaxed)) header.writer_waits = false;
   return true;
 }
 
-bool RingWriter::advance(ByteView frame) {
-  while (written_ != room_until_ || find_room()) {
-    const size_t room = std::min(room_until_ - written_, Ring::kMostRecordCells) * Ring::kCellBytes;
-    const ByteView record = frame.subspan(sent_, std::min(frame.size() - sent_, room));
-    const size_t cells = Ring::cells_for(record.size());
-    Ring::Cell* const first = ring_.cell(written_);
-    // The reader has these lines from the last lap. It polls the first, which is therefore written last.
-    Ring::Cell* cell = first;
-    for (size_t i = 1; i < cells; i++) fetch_for_writing(cell = ring_.after(cell));
-    cell = first;
-    for (size_t i = 1; i < cells; i++) {
-      cell = ring_.after(cell);
-      cell->tag.store({}, std::memory_order_relaxed);
-      copy_cell(record.subspan(i * Ring::kCellBytes), cell->bytes);
-    }
-    copy_cell(record, first->bytes);
-    const bool ends = sent_ + record.size() == frame.size();
-    first->tag.store({uint16_t(record.size()), sent_ == 0, ends, ring_.lap_of(written_)},
-                     std::memory_order_release);
-    written_ += cells;
-    last_cells_ = cells;
-    sent_ = ends ? 0 : sent_ + record.size();
-    if (ends) return true;
+void RingWriter::put_record(ByteView head, ByteView body, bool starts_frame, bool ends_frame) {
+  const size_t size = head.size() + body.size();
+  const Ring::Place record = std::exchange(next_, ring_.after(next_, size));
+  // The reader has these lines from the last lap. It polls the first, which is therefore written last.
+  const size_t in_first = std::min(body.size(), Ring::kCellBytes - sizeof(Ring::Tag) - head.size());
+  if (const ByteView rest = body.subspan(in_first); !rest.empty()) {
+    fetch_for_writing({record.cell + Ring::kCellBytes, std::min(rest.size(), kMostFetchedBytes)});
+    std::copy(rest.begin(), rest.end(), record.cell + Ring::kCellBytes);
   }
-  return false;
+  if (next_.has_record()) next_.tag().store({}, std::memory_order_relaxed);  // It is an old frame's bytes.
+  std::copy_n(body.begin(), in_first, std::copy(head.begin(), head.end(), record.bytes()));
+  record.tag().store({static_cast<uint32_t>(size), starts_frame, ends_frame, record.lap},
+                     std::memory_order_release);
 }
 
-void RingWriter::write(ByteView frame) {
-  if (is_waiting()) flush();  // A reader may have been killed before it could say that it made room.
-  if (!waiting_.empty() || !advance(frame)) waiting_.emplace_back(frame.begin(), frame.end());
-}
-
-void RingWriter::warm_up() {
-  Ring::Cell* cell = ring_.cell(written_);
-  for (size_t i = 1; i < last_cells_; i++) fetch_for_writing(cell = ring_.after(cell));
-  last_cells_ = 0;
+void RingWriter::write(ByteView head, ByteView body) {
+  const auto fits = [&] { return sizeof(Ring::Tag) + head.size() + body.size() <= room(); };
+  if (!is_waiting() && (fits() || (find_room() && fits()))) return put_record(head, body, true, true);
+  Bytes& frame = waiting_.emplace_back(head.begin(), head.end());
+  frame.insert(frame.end(), body.begin(), body.end());
+  flush();  // A reader may have been killed before it could say that it made room.
 }
 
 bool RingWriter::flush() {
-  const uint64_t before = written_;
-  while (!waiting_.empty() && advance(waiting_.front())) waiting_.pop_front();
-  return written_ != before;
-}
-
-void RingReader::move_to(uint64_t position) {
-  position_ = position;
-  next_ = ring_.cell(position);
-  lap_ = ring_.lap_of(position);
+  const uint64_t before = next_.position;
+  while (is_waiting() && (room() != 0 || find_room())) {
+    const ByteView rest = ByteView(waiting_.front()).subspan(sent_);
+    const ByteView record = rest.first(std::min(rest.size(), room() - sizeof(Ring::Tag)));
+    const bool ends_frame = record.size() == rest.size();
+    put_record({}, record, sent_ == 0, ends_frame);
+    sent_ = ends_frame ? 0 : sent_ + record.size();
+    if (ends_frame) waiting_.pop_front();
+  }
+  return next_.position != before;
 }
 
 void RingReader::prefetch() const {
-  const Ring::Tag tag = next_->tag.load(std::memory_order_relaxed);
-  if (tag.lap != lap_) return;
-  Ring::Cell* cell = next_;
-  for (size_t i = Ring::cells_for(tag.size); i > 1; i--) __builtin_prefetch(cell = ring_.after(cell));
-}
-
-void RingReader::expect() const {
-  constexpr int kUsualCells = 3;
-  Ring::Cell* cell = next_;
-  for (int i = 0; i < kUsualCells; i++, cell = ring_.after(cell)) __builtin_prefetch(cell);
+  const Ring::Tag tag = next_.tag().load(std::memory_order_relaxed);
+  if (tag.lap == next_.lap)
+    fetch_for_reading({next_.cell, std::min(sizeof tag + tag.size, kMostFetchedBytes)});
 }
 
 bool RingReader::made_room() {
   // The fence waits for all this thread's writes. A writer that waits has filled the ring, so it is soon
   // enough.
-  if (position_ - asked_at_ < ring_.cells_.size() / 4) return false;
-  asked_at_ = position_;
+  if (next_.position - asked_at_ < ring_.cells() / 4) return false;
+  asked_at_ = next_.position;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return ring_.header_->writer_waits;
 }
 
-const Bytes* RingReader::read() {
-  while (has_news()) {
-    const Ring::Tag tag = next_->tag.load(std::memory_order_relaxed);
+std::optional<ByteView> RingReader::read() {
+  while (true) {
+    ring_.header_->read.store(next_.position, std::memory_order_release);
+    if (!has_news()) return std::nullopt;
     prefetch();
+    const Ring::Tag tag = next_.tag().load(std::memory_order_relaxed);
+    const ByteView record(next_.bytes(), tag.size);
+    next_ = ring_.after(next_, tag.size);
     if (tag.starts_frame != 0) {
+      in_frame_ = tag.ends_frame == 0;
+      if (!in_frame_) return record;
       frame_.clear();
-      in_frame_ = true;
     }
-    const size_t cells = Ring::cells_for(tag.size);
-    if (in_frame_) {
-      const size_t before = frame_.size();
-      frame_.resize(before + cells * Ring::kCellBytes);
-      Ring::Cell* cell = next_;
-      for (size_t i = 0; i < cells; i++, cell = ring_.after(cell))
-        std::memcpy(&frame_[before + i * Ring::kCellBytes], cell->bytes.data(), Ring::kCellBytes);
-      frame_.resize(before + tag.size);
-    }
-    move_to(position_ + cells);
-    ring_.header_->read.store(position_, std::memory_order_release);
-    if (in_frame_ && tag.ends_frame != 0) {
-      in_frame_ = false;
-      return &frame_;
-    }
+    if (!in_frame_) continue;  // Another reader had its start.
+    frame_.insert(frame_.end(), record.begin(), record.end());
+    in_frame_ = tag.ends_frame == 0;
+    if (!in_frame_) return frame_;
   }
-  return nullptr;
 }
 
 }  // namespace seamgrid::pool

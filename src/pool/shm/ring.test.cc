@@ -16,6 +16,11 @@ Bytes frame_of(size_t size, uint32_t number) {
   return frame;
 }
 
+std::optional<Bytes> read(RingReader& reader) {
+  const std::optional<ByteView> frame = reader.read();
+  return frame ? std::optional(Bytes(frame->begin(), frame->end())) : std::nullopt;
+}
+
 class RingTest : public testing::Test {
  protected:
   alignas(128) std::array<uint8_t, 400> memory_{};
@@ -27,7 +32,7 @@ TEST_F(RingTest, CarriesFramesOfAnySizeInOrder) {
   RingReader reader(ring_);
   for (uint32_t size = 0; size < 700; size++) writer.write(frame_of(size, size));
   for (uint32_t size = 0; size < 700;) {
-    if (const Bytes* frame = reader.read()) {
+    if (const std::optional<Bytes> frame = read(reader)) {
       ASSERT_EQ(*frame, frame_of(size, size));
       size++;
     } else {
@@ -35,35 +40,51 @@ TEST_F(RingTest, CarriesFramesOfAnySizeInOrder) {
       ASSERT_TRUE(writer.flush());
     }
   }
-  EXPECT_EQ(reader.read(), nullptr);
+  EXPECT_FALSE(reader.read());
 }
 
 TEST_F(RingTest, ANewWriterLosesOnlyTheFrameUnderWay) {
   RingReader reader(ring_);
   RingWriter(ring_).write(frame_of(1000, 1));
-  EXPECT_EQ(reader.read(), nullptr);
+  EXPECT_FALSE(reader.read());
   RingWriter(ring_).write(frame_of(10, 2));
-  EXPECT_EQ(*reader.read(), frame_of(10, 2));
+  EXPECT_EQ(read(reader), frame_of(10, 2));
 }
 
 TEST_F(RingTest, ANewReaderLosesOnlyTheFrameUnderWay) {
   RingWriter writer(ring_);
   writer.write(frame_of(300, 1));
   writer.write(frame_of(10, 2));
-  EXPECT_EQ(RingReader(ring_).read(), nullptr);
+  EXPECT_FALSE(RingReader(ring_).read());
   writer.flush();
-  EXPECT_EQ(*RingReader(ring_).read(), frame_of(10, 2));
+  RingReader reader(ring_);
+  EXPECT_EQ(read(reader), frame_of(10, 2));
 }
 
 TEST_F(RingTest, AWriterGoesOnIfItsReaderWasKilledAfterMakingRoom) {
   RingWriter writer(ring_);
   writer.write(frame_of(300, 1));
-  EXPECT_EQ(RingReader(ring_).read(), nullptr);
+  EXPECT_FALSE(RingReader(ring_).read());
   writer.write(frame_of(10, 2));
   RingReader reader(ring_);
-  const Bytes* const frame = reader.read();
-  ASSERT_NE(frame, nullptr);
-  EXPECT_EQ(*frame, frame_of(10, 2));
+  EXPECT_EQ(read(reader), frame_of(10, 2));
+}
+
+TEST_F(RingTest, NoBytesOfAnOldFramePassForANewOne) {
+  RingWriter writer(ring_);
+  RingReader reader(ring_);
+  for (uint32_t lap = 0; lap < 1 << 10; lap++) {
+    // It fills the ring, and each of its words is a whole empty frame's tag, for that lap.
+    const std::vector<uint32_t> words(60, lap << 22 | 3 << 20);
+    writer.write({reinterpret_cast<const uint8_t*>(words.data()), 4 * words.size()});
+    ASSERT_EQ(reader.read().value().size(), 4 * words.size());
+    for (uint32_t number = 0; number < 4; number++) {
+      ASSERT_FALSE(reader.read());
+      writer.write(frame_of(3, number), frame_of(0, 0));
+      ASSERT_EQ(read(reader), frame_of(3, number));
+    }
+    ASSERT_FALSE(reader.read());
+  }
 }
 
 // A lost wake-up would hang this test.
@@ -77,10 +98,10 @@ TEST(Switchboard, TwoOwnersThatKeepFallingAsleepMissNoFrame) {
     const auto serve = [&](uint32_t source) {
       return links.link(source)->serve([&](ByteView frame) {
         EXPECT_EQ(Bytes(frame.begin(), frame.end()), frame_of(received % 100, received));
-        if (++received < kFrames) links.post(source, frame_of(received % 100, received));
+        if (++received < kFrames) links.post(source, {}, frame_of(received % 100, received));
       });
     };
-    links.post(1 - unit, {});
+    links.post(1 - unit, {}, {});
     while (received < kFrames) {
       bool served = false;
       for (uint32_t polls = 0; polls <= received % 50 && !served; polls++) served = links.poll(serve);

@@ -19,16 +19,14 @@ class RingLink {
 
   /// Like `send`, but doesn't wait until the peer can see the frame, which takes a cache miss. So if the peer
   /// is just falling asleep it may miss the frame, and `confirm` must follow soon.
-  void post(ByteView frame) {
-    in_.expect();
-    out_.write(frame);
+  void post(ByteView head, ByteView body) {
+    out_.write(head, body);
     unconfirmed_ = peer_.seems_watched();
     if (!unconfirmed_) peer_.ring();
   }
   bool is_unconfirmed() const { return unconfirmed_; }
   void confirm() {
     if (std::exchange(unconfirmed_, false)) peer_.ring();
-    out_.warm_up();
   }
 
   /// Whether `serve` may have anything to do.
@@ -40,7 +38,7 @@ class RingLink {
   bool serve(const OnFrame& on_frame) {
     if (out_.is_waiting() && out_.flush()) peer_.ring();
     if (!in_.has_news()) return false;
-    while (const Bytes* frame = in_.read()) on_frame(ByteView(*frame));
+    while (const std::optional<ByteView> frame = in_.read()) on_frame(*frame);
     if (in_.made_room()) peer_.ring();
     return true;
   }

@@ -18,13 +18,12 @@ class Switchboard {
   RingLink* link(uint32_t source) const { return links_[source].get(); }
   void set_link(uint32_t source, std::unique_ptr<RingLink> link) { links_[source] = std::move(link); }
 
-  /// `confirm` or `stop_watching` must follow soon. Returns whether neither was due before.
-  bool post(uint32_t to, ByteView frame) {
-    const bool was_unconfirmed = links_[to]->is_unconfirmed();
-    links_[to]->post(frame);
-    if (was_unconfirmed || !links_[to]->is_unconfirmed()) return false;
-    unconfirmed_.push_back(to);
-    return unconfirmed_.size() == 1;
+  /// See `RingWriter::write`. `confirm` or `stop_watching` must follow soon.
+  void post(uint32_t to, ByteView head, ByteView body) {
+    RingLink& link = *links_[to];
+    const bool was_unconfirmed = link.is_unconfirmed();
+    link.post(head, body);
+    if (!was_unconfirmed && link.is_unconfirmed()) unconfirmed_.push_back(to);
   }
   void confirm() {
     for (const uint32_t to : unconfirmed_) {

@@ -17,8 +17,12 @@ void BoxRun::receive(const BoxHeader& header, ByteView body) {
   ready_ = true;
   if (!part_) {
     early_.emplace_back(header.from, Bytes(body.begin(), body.end()));
-  } else if (!part_->finished()) {
-    part_->receive(header.from, body);
+  } else if (!part_->finished() && !is_past_limits_) {
+    try {
+      part_->receive(header.from, body);
+    } catch (const Error&) {
+      is_past_limits_ = true;
+    }
   }
 }
 
@@ -26,10 +30,11 @@ std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector)
   const std::optional<Time> started = part_ ? std::nullopt : std::optional(Clock::now());
   if (started && !start(cache, corrector)) return Answer{.attempt = order_.attempt};
   try {
-    ready_ = part_->advance(*this);
+    if (!is_past_limits_) ready_ = part_->advance(*this);
   } catch (const Error&) {
-    return Answer{.attempt = order_.attempt};  // It is past the kernel's limits, as one unit will report.
+    is_past_limits_ = true;
   }
+  if (is_past_limits_) return Answer{.attempt = order_.attempt};
   if (started) round_time_ = (Clock::now() - *started) / std::max(input_rounds_.size(), 1U);
   if (ready_ || !part_->finished()) return std::nullopt;
   if (part_->failed())

@@ -35,6 +35,7 @@ class BoxRun final : private Outbox {
   Order order_;
   Send send_;
   bool ready_ = true;
+  bool is_past_limits_ = false;  ///< Of the kernel, as one unit will report.
   Duration round_time_{};
   std::vector<std::pair<BoxIndex, Bytes>> early_;  ///< Protocol messages that came before `start`.
 

@@ -226,11 +226,8 @@ bool Worker::try_send(const BoxHeader& header, ByteView body) {
   }
   const std::optional<uint32_t> unit = unit_of(index);
   if (!unit) return false;
-  const auto* start = reinterpret_cast<const uint8_t*>(&header);
-  frame_.assign(start, start + sizeof header);
-  frame_.insert(frame_.end(), body.begin(), body.end());
   neighbour(*unit);
-  links_.post(*unit, frame_);
+  links_.post(*unit, {reinterpret_cast<const uint8_t*>(&header), sizeof header}, body);
   return true;
 }
 
@@ -242,7 +239,7 @@ RingLink& Worker::neighbour(uint32_t unit) {
 void Worker::tell_pool(const FromWorker& message) {
   frame_.clear();
   pack(message, frame_);
-  links_.post(Backplane::kPoolSource, frame_);
+  links_.post(Backplane::kPoolSource, {}, frame_);
 }
 
 }  // namespace seamgrid::pool
