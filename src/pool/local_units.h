@@ -78,7 +78,9 @@ class LocalUnits final : public OwnUnits {
   bool note_takers(Gang& gang, Time now);
   void note_steps(Gang& gang, Time now);
   void close(Gang& gang, Entry& entry);
-  void finish(Answer answer, Time now);
+  /// Passes on the answers on the running grids' sheets. Returns whether there were any.
+  bool read_sheets(Time now);
+  void finish(Answer&& answer, Time now);
   void erase_if_done(const Gang& gang);
   void wake_class(WorkerClass worker_class, Time now);
   /// It holds an order, or is awake while one waits.
@@ -103,7 +105,8 @@ class LocalUnits final : public OwnUnits {
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
   std::vector<WorkerState> workers_;
   std::unordered_map<AttemptId, Gang> gangs_;
-  std::vector<Gang*> running_;  ///< Those that have started, and have orders unanswered.
+  std::vector<Gang*> running_;          ///< Those that have started, and have orders unanswered.
+  std::vector<AttemptId> with_sheets_;  ///< For `read_sheets`.
   std::array<Queue, kPriorities.size()> queues_;
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;

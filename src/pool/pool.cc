@@ -25,7 +25,7 @@ struct Pool::State {
 
   Units::Handlers handlers() {
     return {.on_answer =
-                [this](Answer answer) {
+                [this](Answer&& answer) {
                   if (!lender.take(answer)) scheduler.answered(std::move(answer), loop.now());
                 },
             .on_relay =

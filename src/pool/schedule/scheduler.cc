@@ -318,10 +318,9 @@ void Scheduler::relay(Relay relay) {
   if (part != parts.end() && part->begin <= relay.header.to) part->units->relay(std::move(relay));
 }
 
-void Scheduler::answered(Answer answer, Time now) {
+void Scheduler::answered(Answer&& answer, Time now) {
   const AttemptId id = answer.attempt;
   Attempt& attempt = attempts_.at(id);
-  const TaskPtr task = attempt.task;
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
   attempt.result.cold += std::chrono::nanoseconds(answer.cold_ns);
   starved_.add(std::chrono::nanoseconds(answer.starved_ns), now);
@@ -337,6 +336,7 @@ void Scheduler::answered(Answer answer, Time now) {
   if (--attempt.unanswered != 0) return;
 
   Attempt ended = std::move(attempts_.extract(id).mapped());
+  const TaskPtr& task = ended.task;
   if (!ended.is_lent) bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
   task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;

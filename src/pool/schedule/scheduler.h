@@ -24,7 +24,7 @@ class Scheduler {
   void submit(const TaskPtr& task, Time now);
   void cancel(Task& task, Time now);
   /// May call the task's `on_result`, last of all.
-  void answered(Answer answer, Time now);
+  void answered(Answer&& answer, Time now);
   /// Passes a frame on to the machine that has its box.
   void relay(Relay relay);
 

@@ -19,22 +19,27 @@ OrderStore::OrderStore()
       mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ | PROT_WRITE)) {}
 
 OrderStore::OrderStore(Fd file)
-    : file_(std::move(file)), mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ)) {}
+    : file_(std::move(file)), mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ | PROT_WRITE)) {}
+
+std::optional<OrderPlace> OrderStore::reserve(uint64_t size) {
+  const int bits = block_bits(size);
+  if (bits > kLargestBlockBits) return std::nullopt;
+  std::vector<uint64_t>& blocks = free_blocks_[bits];
+  const uint64_t end = mapped_end_ + (uint64_t{1} << bits);
+  if (blocks.empty() && end <= kMappedBytes) blocks.push_back(std::exchange(mapped_end_, end));
+  if (blocks.empty()) return std::nullopt;
+  const OrderPlace place{blocks.back(), size};
+  blocks.pop_back();
+  return place;
+}
 
 OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
   uint64_t size = 0;
   for (const ByteView part : parts) size += part.size();
-  if (const int bits = block_bits(size); bits <= kLargestBlockBits) {
-    std::vector<uint64_t>& blocks = free_blocks_[bits];
-    const uint64_t end = mapped_end_ + (uint64_t{1} << bits);
-    if (blocks.empty() && end <= kMappedBytes) blocks.push_back(std::exchange(mapped_end_, end));
-    if (!blocks.empty()) {
-      const OrderPlace place{blocks.back(), size};
-      blocks.pop_back();
-      uint8_t* next = mapping_.get() + place.offset;
-      for (const ByteView part : parts) next = std::copy(part.begin(), part.end(), next);
-      return place;
-    }
+  if (const std::optional<OrderPlace> place = reserve(size)) {
+    uint8_t* next = writable(*place).data();
+    for (const ByteView part : parts) next = std::copy(part.begin(), part.end(), next);
+    return *place;
   }
   const OrderPlace place{unmapped_.take(page_aligned(size)), size};
   for (uint64_t next = place.offset; const ByteView part : parts) {

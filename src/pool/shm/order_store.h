@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/file.h"
@@ -14,8 +15,9 @@ struct OrderPlace {
   uint64_t size = 0;
 };
 
-/// The packed orders of a pool, in a sparse file in memory that its units read. Usual orders lie in a mapped
-/// part, whose blocks are reused while they are warm. The rest lie past that, and their memory is freed.
+/// The packed orders of a pool and its `AnswerSheet`s, in a sparse file in memory that its units share. Usual
+/// orders lie in a mapped part, whose blocks are reused while they are warm. The rest lie past that, and
+/// their memory is freed.
 class OrderStore {
  public:
   /// For the pool.
@@ -27,7 +29,13 @@ class OrderStore {
 
   OrderPlace add(ByteView bytes) { return add_joined({&bytes, 1}); }
   OrderPlace add_joined(std::span<const ByteView> parts);
-  /// No unit may still read it.
+  /// Room in the mapped part, if there is any. It holds old bytes.
+  std::optional<OrderPlace> reserve(uint64_t size);
+  /// What `reserve` gave.
+  std::span<uint8_t> writable(const OrderPlace& place) const {
+    return {mapping_.get() + place.offset, place.size};
+  }
+  /// No unit may still use it.
   void release(const OrderPlace& place);
   /// Valid until the place is released.
   Blob read(const OrderPlace& place) const;

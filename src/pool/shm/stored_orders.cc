@@ -13,8 +13,10 @@ struct StoredOrder {
   uint64_t rounds_offset = 0;
   uint64_t rounds_size = 0;
   std::vector<std::array<uint64_t, 2>> codes;  ///< By piece, its offset in those and its size.
-  bool is_shared = false;
-  SG_FIELDS(order, rounds_offset, rounds_size, codes, is_shared)
+  uint32_t boxes = 1;                          ///< That share it.
+  uint64_t sheet_offset = 0;
+  uint64_t sheet_size = 0;  ///< 0 if they have none.
+  SG_FIELDS(order, rounds_offset, rounds_size, codes, boxes, sheet_offset, sheet_size)
 };
 
 std::span<CodePiece> pieces_of(Order& order) {
@@ -69,10 +71,14 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
   Bytes packed;
   stored.orders.reserve(orders.size());
   for (Order& order : orders) {
-    const uint32_t boxes = order.boxes();
-    next.is_shared = boxes > 1;
-    if (next.is_shared) {
+    const uint32_t boxes = next.boxes = order.boxes();
+    if (boxes > 1) {
       SG_CHECK(orders.size() == 1);
+      if ((stored.sheet = store.reserve(AnswerSheet::size_for(boxes, rounds.size)))) {
+        AnswerSheet(store.writable(*stored.sheet), boxes).clear();
+        next.sheet_offset = stored.sheet->offset;
+        next.sheet_size = stored.sheet->size;
+      }
       // A box reaches its rounds by the headers of the blocks before them in their piece, a cache miss each.
       constexpr uint32_t kPieces = 12;
       std::vector<CodePiece>& input = std::get<BoxParcel>(order.work).parcel.input;
@@ -93,18 +99,21 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
 
 void StoredOrders::release(OrderStore& store) const {
   if (rounds) store.release(*rounds);
+  if (sheet) store.release(*sheet);
   for (size_t box = 0; box < orders.size(); box++) {
     if (box == 0 || orders[box].offset != orders[box - 1].offset) store.release(orders[box]);
   }
 }
 
-Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t index) {
+LoadedOrder load_order(const OrderStore& store, const OrderPlace& place, uint32_t index) {
   auto stored = unpack_own<StoredOrder>(store.read(place).view());
   const Blob rounds = store.read({stored.rounds_offset, stored.rounds_size});
   for (size_t piece = 0; const auto [offset, size] : stored.codes)
     pieces_of(stored.order)[piece++].code = rounds.slice(offset, size);
-  if (stored.is_shared) std::get<BoxParcel>(stored.order.work).box += index;
-  return std::move(stored.order);
+  if (stored.boxes > 1) std::get<BoxParcel>(stored.order.work).box += index;
+  if (stored.sheet_size == 0) return {std::move(stored.order)};
+  return {std::move(stored.order),
+          AnswerSheet(store.writable({stored.sheet_offset, stored.sheet_size}), stored.boxes)};
 }
 
 }  // namespace seamgrid::pool

@@ -70,8 +70,9 @@ bool Worker::run_next_order() {
     const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
     if (!taken) continue;
     meter_.start();
-    Order order = load_order(orders_, taken->order, taken->index);
+    auto [order, sheet] = load_order(orders_, taken->order, taken->index);
     const BoxIndex box = order.box();
+    if (sheet) sheet->warm_up(box);
     if (placement_) placement_->take();
     attempt_ = order.attempt;
     budget_ = backplane_.class_of(id_) == WorkerClass::kPrompt ? budget_of(order) : std::nullopt;
@@ -88,7 +89,11 @@ bool Worker::run_next_order() {
     answer.unit = id_;
     meter_.stop(answer);
     if (backplane_.class_of(id_) == WorkerClass::kBulk) answer.starved_ns = 0;  // It is meant to give way.
-    tell_pool(std::move(answer));
+    // The pool must hear of a mishap at once, since the other boxes may be waiting for this one.
+    using enum AnswerSheet::Written;
+    const auto written = sheet && answer.outcome ? sheet->write(answer, frame_) : kNothing;
+    if (written == kNothing) tell_pool(std::move(answer));
+    if (written == kLast) links_.link(Backplane::kPoolSource)->ring();
     return true;
   }
   return false;
