@@ -67,6 +67,7 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
   }
   gang.unanswered = gang.entries.size();
   gang.stored = store_orders(std::move(orders), orders_);
+  if (gang.stored.sheet && gang.stored.rounds) rounds_to_warm_ = gang.stored.rounds->size;
   if (queue.gangs.empty()) queue.last_moved = now;
   queue.gangs.push_back(&gang);
   push_waiting(priority);
@@ -224,6 +225,7 @@ void LocalUnits::erase_if_done(const Gang& gang) {
 void LocalUnits::wake_units(Time now) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const WorkerClass worker_class : kWorkerClasses) wake_class(worker_class, now);
+  if (rounds_to_warm_ != 0) orders_.warm_up(std::exchange(rounds_to_warm_, 0));
 }
 
 void LocalUnits::wake_class(WorkerClass worker_class, Time now) {

@@ -110,6 +110,8 @@ class LocalUnits final : public OwnUnits {
   std::array<Queue, kPriorities.size()> queues_;
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;
+  uint64_t rounds_to_warm_ =
+      0;  ///< In bytes: the latest grid's, since its stream's next window will be like it.
   Time last_heard_;
   Time next_cpu_check_;
   /// Lets handlers that are already queued tell that this is gone.

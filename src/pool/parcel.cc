@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "pool/shm/cache_lines.h"
 #include "rounds/codec.h"
 
 namespace seamgrid::pool {
@@ -54,10 +55,12 @@ bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, Ro
   defects.clear();
   try {
     for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
-      // Another core wrote them, and each would be waited for in turn.
-      for (size_t at = 0; at < std::min<size_t>(piece.code.size(), 256); at += 64)
-        __builtin_prefetch(piece.code.view().data() + at);
-      if (&piece != &pieces.back()) __builtin_prefetch((&piece)[1].code.view().data());
+      // Another core wrote them, and each block would be waited for in turn.
+      constexpr size_t kMostFetchedBytes = 6 << 10;
+      for (const CodePiece& each : std::span(&piece, &piece == &pieces.back() ? 1 : 2)) {
+        const bool is_due = &each == &piece ? from == first : each.first < end;
+        if (is_due) fetch_for_reading(each.code.view().first(std::min(each.code.size(), kMostFetchedBytes)));
+      }
       decode_rounds(piece.code.view(), piece.skip + (from - piece.first), count, defects);
     });
   } catch (const Error&) {

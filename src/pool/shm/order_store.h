@@ -35,6 +35,9 @@ class OrderStore {
   std::span<uint8_t> writable(const OrderPlace& place) const {
     return {mapping_.get() + place.offset, place.size};
   }
+  /// Takes the block that the next `add` of this size will get out of the units' caches, which makes that
+  /// several times quicker. Call it while there is nothing else to do.
+  void warm_up(uint64_t size);
   /// No unit may still use it.
   void release(const OrderPlace& place);
   /// Valid until the place is released.
@@ -48,6 +51,7 @@ class OrderStore {
   Fd file_;
   std::shared_ptr<uint8_t> mapping_;
   std::array<std::vector<uint64_t>, kLargestBlockBits + 1> free_blocks_;  ///< Offsets, by `block_bits`.
+  std::optional<OrderPlace> warm_;                                        ///< Free, but not among those.
   uint64_t mapped_end_ = 0;
   FileSpace unmapped_{kMappedBytes};
 };

@@ -80,7 +80,7 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
         next.sheet_size = stored.sheet->size;
       }
       // A box reaches its rounds by the headers of the blocks before them in their piece, a cache miss each.
-      constexpr uint32_t kPieces = 12;
+      constexpr uint32_t kPieces = 24;
       std::vector<CodePiece>& input = std::get<BoxParcel>(order.work).parcel.input;
       input = split_pieces(input, 1 + (input.back().end() - input.front().first) / std::min(boxes, kPieces));
     }

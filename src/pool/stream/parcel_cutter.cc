@@ -53,9 +53,12 @@ std::optional<Parcel> ParcelCutter::next(Round rounds) {
 
   const Position end = extent.at(extent.rounds);
   extent.sealed = latest_.sealed && end.round == available && end.round_in_shot != 0;
+  // Not sooner, since the walk to that round is quick once the last parcel has been copied.
+  drop_input_before(window_start(windowing_, next_));
   add_input(parcel);
   next_ = extent.end();
-  drop_input_before(window_start(windowing_, next_));
+  input_.erase(input_.begin(),
+               std::ranges::upper_bound(input_, window_start(windowing_, next_), {}, &CodePiece::end));
   return parcel;
 }
 
