@@ -87,6 +87,7 @@ class Way {
     elapsed_ += timed.elapsed;
     for (const Duration time : timed.times) seconds_.push_back(to_seconds(time));
     counts_.insert(counts_.end(), timed.counts.begin(), timed.counts.end());
+    boxes_ += timed.boxes;
     for (const CorrectionBatch& batch : timed.corrections) defects_ += batch.defects;
     return digest(timed.corrections);
   }
@@ -107,6 +108,7 @@ class Way {
   }
 
   double share_on_grid() const { return double(counts_.size()) / seconds_.size(); }
+  double boxes_per_window() const { return double(boxes_) / seconds_.size(); }
   double defects_per_window() const { return double(defects_) / seconds_.size(); }
   double defects_grown_per_window() const {
     GridCounts all;
@@ -120,6 +122,7 @@ class Way {
   std::vector<double> seconds_;
   std::vector<GridCounts> counts_;
   uint64_t defects_ = 0;
+  uint64_t boxes_ = 0;
 };
 
 }  // namespace
@@ -135,17 +138,23 @@ DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
   check_protocol(point.protocol, point.grid);
   asio::io_context io(1);
   const auto keep_running = asio::make_work_guard(io);
-  const auto start_pool = [&](uint32_t size) {
+  const auto start_pool = [&](uint32_t size, LateWindows late_windows) {
     const std::shared_ptr<Pool> started =
         std::make_shared<Pool>(io, PoolOptions{.units = size,
                                                .spin = size < usable_cores() ? kSpin : Duration(),
-                                               .late_windows = LateWindows::kWait});
+                                               .late_windows = late_windows});
     while (started->stats().responsive_units < size) io.run_one();
     return std::pair(started, started->prepare(device.model));
   };
-  const auto whole = start_pool(units);
-  // Spare units that poll would race for the boxes, so that none kept its unit from window to window.
-  const auto [grid_pool, grid_model] = point.grid.units() < units ? start_pool(point.grid.units()) : whole;
+  const auto whole = start_pool(units, LateWindows::kWait);
+  // A grid that the flags ask for shows its own tail. Any other is a node's: it gives way when cores are
+  // taken.
+  const bool is_forced =
+      options.grid || point.protocol != GridProtocol::kChain || options.effort != Effort::kBounded;
+  const auto [grid_pool, grid_model] =
+      is_forced && point.grid.units() == units
+          ? whole
+          : start_pool(point.grid.units(), is_forced ? LateWindows::kWait : LateWindows::kRepeat);
   Pool& pool = *whole.first;
   const std::shared_ptr<const PoolModel>& model = whole.second;
 
@@ -156,7 +165,8 @@ DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
                                .cuts = options.cuts,
                                .effort = options.effort};
   Way one_core(io, pool, model, apart, InFlight::kOne);
-  Way on_grid(io, *grid_pool, grid_model, together, InFlight::kOne);
+  const DecodeOptions planned{.rule = options.rule, .quickest_chain = point.grid};
+  Way on_grid(io, *grid_pool, grid_model, is_forced ? together : planned, InFlight::kOne);
   Way pipelined_on_grid(io, pool, model, together, InFlight::kMany);
   Way pipelined_apart(io, pool, model, apart, InFlight::kMany);
 
@@ -186,6 +196,7 @@ DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
   point.on_grid = on_grid.pace(core);
   point.pipelined_on_grid = pipelined_on_grid.pace(core);
   point.pipelined_apart = pipelined_apart.pace(core);
+  point.mean_units = on_grid.boxes_per_window();
   point.exchanges = on_grid.spread(&GridCounts::exchanges);
   point.messages = on_grid.spread(&GridCounts::messages);
   point.tree_messages = on_grid.spread(&GridCounts::tree_messages);

@@ -47,6 +47,7 @@ struct DistancePoint {
   Spread exchanges;        ///< Of a window on the grid, as are the rest.
   Spread messages;
   Spread tree_messages;
+  double mean_units = 1;   ///< Fewer than the grid's while other programs take cores.
   double given_up = 0;     ///< The share of windows that the grid left to one unit.
   double growth_work = 1;  ///< How many times the grid grows a defect for each time that one unit does.
 };

@@ -20,6 +20,7 @@ nlohmann::ordered_json distance_json(const DistancePoint& point) {
       {"window_p99_us_per_round", point.on_grid.window.p99},
       {"window_p999_us_per_round", point.on_grid.window.p999},
       {"window_max_us_per_round", point.on_grid.window.max},
+      {"from_last_round_p50_us", point.on_grid.window.median * point.windowing.core},
       {"pipelined_us_per_round", pipelined.throughput},
       {"pipelined_on_grid_us_per_round", point.pipelined_on_grid.throughput},
       {"pipelined_on_grid_p99_latency_us", point.pipelined_on_grid.window.p99 * point.windowing.core},
@@ -33,6 +34,7 @@ nlohmann::ordered_json distance_json(const DistancePoint& point) {
       {"messages", point.messages.median},
       {"messages_p99", point.messages.p99},
       {"tree_messages", point.tree_messages.median},
+      {"mean_units", point.mean_units},
       {"given_up", point.given_up},
       {"growth_work", point.growth_work},
   };

@@ -8,6 +8,7 @@ TimedStream::TimedStream(asio::io_context& io, Pool& pool, std::shared_ptr<const
                          DecodeOptions options, InFlight in_flight)
     : io_(io), in_flight_(in_flight) {
   options.on_window = [this](uint32_t units, const GridCounts& counts) {
+    result_.boxes += units;
     if (units > 1) result_.counts.push_back(counts);
   };
   decoder_ =

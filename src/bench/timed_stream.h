@@ -13,6 +13,7 @@ struct TimedWindows {
   Duration elapsed{};
   std::vector<Duration> times;     ///< From feeding a window's last rounds to the delivery of its correction.
   std::vector<GridCounts> counts;  ///< Of those that a grid of several units decoded.
+  uint64_t boxes = 0;              ///< Of all the parcels.
   std::vector<CorrectionBatch> corrections;  ///< Each has one window or more.
 };
 

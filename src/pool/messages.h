@@ -35,7 +35,9 @@ struct BoxParcel {
   BoxIndex box = 0;
   Bytes speeds;  ///< As in `Split`.
   Leg leg;
-  SG_FIELDS(parcel, shape, cuts, protocol, effort, box, speeds, leg)
+  /// It gives up once it has waited for this much longer than it has worked. 0 if it never does.
+  uint64_t patience_ns = 0;
+  SG_FIELDS(parcel, shape, cuts, protocol, effort, box, speeds, leg, patience_ns)
 
   /// An order for a pool's own units may stand for so many boxes from `box` on, each of which answers.
   uint32_t boxes = 1;
@@ -67,6 +69,7 @@ enum class Mishap : uint8_t {
   kKilled,    ///< Its unit ended, by no fault of its own.
   kCrashed,   ///< Its unit broke an invariant or faulted.
   kRefuted,   ///< It is a leg, and has refuted its transcript.
+  kStalled,   ///< It is a box, and has lost patience with its neighbours.
 };
 
 struct Answer {

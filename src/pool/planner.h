@@ -52,6 +52,7 @@ class Planner {
   GridShape narrowest(Rule rule, Duration cost, const PoolLoad& pool) const;
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
   GridShape quickest(Rule rule, double defects, uint32_t units) const;
+  GridShape quickest(Rule rule, Duration cost, uint32_t units) const;
 
   bool outgrows_cache() const;
   /// The CPU time of a usual window on so many units, over its `cost`.
@@ -60,8 +61,6 @@ class Planner {
   const WindowSize& window() const { return window_; }
 
  private:
-  GridShape quickest(Rule rule, Duration cost, uint32_t units) const;
-
   WindowSize window_;
   uint32_t most_slices_;  ///< 0 if only the reference decodes the model.
   bool plain_has_two_chains_;

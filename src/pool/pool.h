@@ -81,6 +81,9 @@ struct DecodeOptions {
   /// Unset, the planner chooses. A grid larger than the pool takes borrowed units too. If it finds too few
   /// for ten seconds, its windows go to one unit.
   std::optional<GridShape> grid;
+  /// Without a `grid`: the chain that the planner takes at any load, unless its units lack cores. It gives a
+  /// window's least time, for more CPU time than a service should spend. Only a benchmark sets it.
+  std::optional<GridShape> quickest_chain;
   std::optional<GridProtocol> protocol;
   Cuts cuts = Cuts::kBalanced;
   /// A grid that gives up leaves its window to one unit.

@@ -100,6 +100,10 @@ constexpr Duration kShortWait = microseconds(300);
 constexpr uint32_t kManyStreams = 32;
 constexpr Duration kWaitAmongMany = milliseconds(2);
 
+/// In a pool that polls, a chain's boxes are left to the lowest units for this long, so that the others fall
+/// asleep and free their cores.
+constexpr Duration kRightOfWay = microseconds(20);
+
 /// How long a box polls for its neighbours before it sleeps. If that is less than a wake-up takes, the
 /// neighbour falls asleep in its turn, and each of a window's hundred exchanges costs one. A busy host
 /// takes a millisecond or two to wake a virtual core.
@@ -114,6 +118,10 @@ constexpr Duration kTimeout = milliseconds(10);
 /// core has stalled, and a window's second attempt starts beside its first.
 /// journal/decisions/grids-in-service.md.
 constexpr Duration kStall = milliseconds(2);
+/// A chain that is only there to save time gives up once a box has waited for longer than it has worked, by
+/// this share of one unit's time or by a wake-up. It is tried once more at half its width.
+constexpr double kPatience = 0.25;
+constexpr Duration kLeastPatience = microseconds(300);
 static_assert(kSpinForNeighbours <= kStall && kStall < kTimeout);
 /// The same where the system may starve a worker, or a grid that was asked for would start from nothing.
 constexpr Duration kLongTimeout = milliseconds(250);

@@ -16,11 +16,12 @@ Duration doubled(Duration duration, uint32_t times) { return duration * (1 << st
 bool may_use_a_grid(const Task& task) { return !task.needs_one_unit && task.is_one_window(); }
 
 bool is_for_the_planner(const Task& task) {
-  return task.cost >= 2 * kIdleBox && !task.options().grid && may_use_a_grid(task);
+  const DecodeOptions& options = task.options();
+  return (task.cost >= 2 * kIdleBox || options.quickest_chain) && !options.grid && may_use_a_grid(task);
 }
 
 bool may_be_prompt(const Task& task) {
-  return !task.options().background && !task.has_overrun && task.attempts < kMostPromptAttempts;
+  return !task.options().background && !task.has_overrun && task.tries() < kMostPromptAttempts;
 }
 
 /// The planner thinks of whole windows, and a leg is one short chain. Its scout can't be cut, so thinner
@@ -98,19 +99,35 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (!may_be_prompt(*task) || !bulk_.is_within_share(options.owner, kAllowancePerUnit * local_.count(), now))
     return bulk_.push(task);
   GridShape shape;
+  Duration patience{};
   if (is_for_the_planner(*task)) {
-    const Planner& planner = task->source->model->planner();
     const PoolLoad pool = load_for(*task, now);
-    // A retry follows a stall, and nobody waits for an early leg, so they need as few units as will do.
-    shape = fit_to_leg(task->attempts == 0 && !task->leg.has_scout()
-                           ? planner.plan(options.rule, task->cost, pool)
-                           : planner.narrowest(options.rule, task->cost, pool),
-                       *task);
+    shape = fit_to_leg(task->source->model->planner().narrowest(options.rule, task->cost, pool), *task);
+    if (const GridShape wide = fit_to_leg(shape_for_speed(*task, pool, now), *task);
+        wide.units() > shape.units()) {
+      shape = wide;
+      if (late_windows_ == LateWindows::kRepeat)
+        patience = std::max(from_seconds(kPatience * to_seconds(task->cost)), kLeastPatience);
+    }
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
   const bool has_queued = task->attempts != 0 || task->is_last_leg();
   const Priority priority = has_queued && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
-  start(task, shape, {{&local_, 0, shape.units()}}, priority, now);
+  start(task, shape, {{&local_, 0, shape.units()}}, priority, now, patience);
+}
+
+GridShape Scheduler::shape_for_speed(const Task& task, const PoolLoad& pool, Time now) {
+  // Nobody waits for an early leg, and a late window needs as few units as will do.
+  const bool has_only_stalled = task.attempts == 1 && task.stalls == 1;
+  if (task.leg.has_scout() || (task.attempts != 0 && !has_only_stalled)) return {};
+  const DecodeOptions& options = task.options();
+  const Planner& planner = task.source->model->planner();
+  const GridShape shape =
+      options.quickest_chain ? *options.quickest_chain : planner.plan(options.rule, task.cost, pool);
+  if (shape.units() == 1) return shape;
+  const uint32_t most =
+      std::min({chain_limit_.next(now), pool.units, has_only_stalled ? task.stalled_boxes / 2 : UINT32_MAX});
+  return shape.units() <= most ? shape : planner.quickest(options.rule, task.cost, most);
 }
 
 PoolLoad Scheduler::load_for(const Task& task, Time now) const {
@@ -272,7 +289,7 @@ bool Scheduler::start_forced(const TaskPtr& task, Time now) {
 }
 
 void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
-                      Time now) {
+                      Time now, Duration patience) {
   const uint32_t boxes = shape.units();
   const bool is_slow = priority == Priority::kBulk || (boxes > 1 && task->options().grid);
   Duration timeout = (is_slow ? kLongTimeout : kTimeout) + 2 * task->cost / boxes;
@@ -281,14 +298,14 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   const AttemptId id = new_attempt_id();
   Attempt& attempt = attempts_[id] = {.task = task,
                                       .parts = std::move(parts),
-                                      .timeout = doubled(timeout, task->attempts - task->unstarted),
+                                      .timeout = doubled(timeout, task->tries() - task->unstarted),
                                       .queued = now,
                                       .unanswered = boxes,
                                       .result = {.units = boxes}};
   // A giant stalls on fresh memory, as its second attempt would too.
   const PoolModel& model = *task->source->model;
   const bool is_worth_two = task->leg.is_whole() ? !model.planner().outgrows_cache() : task->is_last_leg();
-  if (task->attempts == 0 && !is_slow && model.model().suits_kernel() && is_worth_two)
+  if (task->tries() == 0 && !is_slow && model.model().suits_kernel() && is_worth_two)
     attempt.longest_step = kStall + task->cost / boxes / 2;
   if (boxes > 1) {
     attempt.outcomes.resize(boxes);
@@ -305,8 +322,8 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   if (!task->options().background) recent_work_.add(task->cost, now);
   task->source->recent_work.add(task->cost, now);
   for (const Part& part : attempt.parts)
-    part.units->start(make_orders(*task, id, shape, part.begin, part.end, part.units == &local_), priority,
-                      now);
+    part.units->start(make_orders(*task, id, shape, part.begin, part.end, part.units == &local_, patience),
+                      priority, now);
   if (boxes > 1) attempt.code = warm_room_for_edges(std::get<Parcel>(task->work));
 }
 
@@ -358,8 +375,15 @@ void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   const TaskPtr task = attempts_.at(id).task;
   abandon(id, now);
   // The whole window decides what fails.
-  if (!task->leg.is_whole() && mishap != Mishap::kDeclined && mishap != Mishap::kKilled)
+  const bool is_by_chance =
+      mishap == Mishap::kDeclined || mishap == Mishap::kKilled || mishap == Mishap::kStalled;
+  if (!task->leg.is_whole() && !is_by_chance)
     return finish(*task, {.refutes_transcript = mishap == Mishap::kRefuted}, now);
+  if (mishap == Mishap::kStalled) {
+    task->stalls++;
+    task->stalled_boxes = attempts_.at(id).result.units;
+    chain_limit_.on_stall(task->stalled_boxes, now);
+  }
   if (mishap == Mishap::kDeclined) {
     task->unstarted++;
     note_shortage(*task, now);

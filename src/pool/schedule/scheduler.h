@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "pool/schedule/chain_limit.h"
 #include "pool/schedule/fair_queue.h"
 #include "pool/units.h"
 
@@ -83,6 +84,8 @@ class Scheduler {
   enum class Lateness : uint8_t { kStalled, kLate };
 
   void place(const TaskPtr& task, Time now);
+  /// The chain that would finish a prompt task sooner, as far as the pool has units and cores for that.
+  GridShape shape_for_speed(const Task& task, const PoolLoad& pool, Time now);
   PoolLoad load_for(const Task& task, Time now) const;
   /// For a task from the fair queue: one unit, unless its window outgrows a cache.
   GridShape shape_in_turn(const Task& task, Time now) const;
@@ -101,7 +104,7 @@ class Scheduler {
   /// Returns whether the task has left `forced_`.
   bool start_forced(const TaskPtr& task, Time now);
   void start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
-             Time now);
+             Time now, Duration patience = {});
   void on_mishap(AttemptId id, Mishap mishap, Time now);
   /// The oldest first.
   std::map<AttemptId, Lateness> late_attempts(Time now) const;
@@ -127,6 +130,7 @@ class Scheduler {
   std::optional<Time> last_clocked_;
   RecentWork recent_work_;  ///< Of tasks with a clock, lent ones included.
   RecentWork starved_;      ///< The local units' waits for a core.
+  ChainLimit chain_limit_;
   Time without_units_since_ = Time::max();
   uint64_t retries_ = 0;
   Time retries_paid_at_;  ///< When the retries so far will be within their share of the units.

@@ -8,7 +8,7 @@ bool Task::is_one_window() const {
 }
 
 std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex begin,
-                               BoxIndex end, bool is_at_home) {
+                               BoxIndex end, bool is_at_home, Duration patience) {
   const DecodeOptions& options = task.source->options;
   const PoolModel& model = *task.source->model;
   std::vector<Order> orders(1);
@@ -38,6 +38,7 @@ std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridSh
                              .effort = options.effort,
                              .speeds = task.source->box_speeds.of(shape.units()),
                              .leg = task.leg,
+                             .patience_ns = static_cast<uint64_t>(std::chrono::nanoseconds(patience).count()),
                              .boxes = is_shared ? shape.units() : 1};
   if (is_shared) return orders;
 

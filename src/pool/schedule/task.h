@@ -56,10 +56,13 @@ struct Task {
   uint64_t number = 0;          ///< Rises in the order of submission.
   uint32_t attempts = 0;
   uint32_t unstarted = 0;  ///< Of those, the ones that were declined or withdrawn.
-  uint32_t deaths = 0;     ///< Of units while they ran it.
-  uint32_t crashes = 0;    ///< Of those deaths, the ones that came from within.
+  uint32_t stalls = 0;  ///< Of the attempts, the chains that gave up waiting. They say nothing of the task.
+  uint32_t stalled_boxes = 0;  ///< Of the last of those.
+  uint32_t deaths = 0;         ///< Of units while they ran it.
+  uint32_t crashes = 0;        ///< Of those deaths, the ones that came from within.
 
   const DecodeOptions& options() const { return source->options; }
+  uint32_t tries() const { return attempts - stalls; }
   /// Whether it is a parcel that a grid can take.
   bool is_one_window() const;
   bool is_last_leg() const { return !leg.is_whole() && !leg.has_scout(); }
@@ -70,6 +73,6 @@ using TaskPtr = std::shared_ptr<Task>;
 /// For boxes `begin` up to `end`, or for the whole task if the shape has one box. A whole grid that
 /// `is_at_home` gets one order. Otherwise each box gets its own, with only its rounds.
 std::vector<Order> make_orders(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex begin,
-                               BoxIndex end, bool is_at_home);
+                               BoxIndex end, bool is_at_home, Duration patience);
 
 }  // namespace seamgrid::pool

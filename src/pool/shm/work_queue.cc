@@ -25,7 +25,7 @@ bool WorkQueue::has_entries() const {
   return entry(head).state.load() >= state_of(head, kOpen);
 }
 
-std::optional<WorkQueue::Taken> WorkQueue::take(uint32_t worker, uint32_t workers) {
+std::optional<WorkQueue::Taken> WorkQueue::take(uint32_t worker) {
   while (true) {
     Ticket head = head_.load();
     const Entry& front = entry(head);
@@ -34,9 +34,8 @@ std::optional<WorkQueue::Taken> WorkQueue::take(uint32_t worker, uint32_t worker
     const uint32_t front_index = front.index.load();
     // These two may be a later entry's, but only if this whole gang is closed. So the head moves only
     // past entries that were seen closed.
-    const uint32_t preferred = worker % workers * size / workers;
     for (uint32_t step = 0; step < size && front_index == 0; step++) {
-      const uint32_t index = (preferred + step) % size;
+      const uint32_t index = (worker + step) % size;
       const Entry& wanted = entry(head + index);
       if (wanted.state.load() != state_of(head + index, kOpen) || wanted.index != index) continue;
       const Taken taken{{wanted.offset, wanted.size}, head, index, wanted.gang_size};

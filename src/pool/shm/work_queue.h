@@ -37,9 +37,11 @@ class WorkQueue {
 
   // For workers.
 
-  /// Of a gang it prefers the entry that lies as far along as `worker` among `workers`, so that neighbours
-  /// in a grid are neighbours in the machine, and keep their boxes from window to window.
-  std::optional<Taken> take(uint32_t worker, uint32_t workers);
+  /// Of a gang it prefers the entry with the worker's number, so that the lowest workers keep their boxes
+  /// from window to window.
+  std::optional<Taken> take(uint32_t worker);
+  /// Of the gang that `take` would look at first, or 0. It is only a hint.
+  uint32_t first_gang_size() const { return has_entries() ? entry(head_.load()).gang_size.load() : 0; }
   /// Whether `take` has anything to do.
   bool has_entries() const;
 

@@ -10,17 +10,17 @@
 namespace seamgrid::pool {
 namespace {
 
-TEST(WorkQueue, AGangIsTakenWholeBeforeLaterEntriesEachNearItsWorker) {
+TEST(WorkQueue, AGangIsTakenWholeBeforeLaterEntriesEachByItsWorkersNumber) {
   const auto queue = std::make_unique<WorkQueue>();
-  EXPECT_FALSE(queue->take(0, 6));
+  EXPECT_FALSE(queue->take(0));
   queue->push(0, std::array<OrderPlace, 3>{{{10}, {11}, {12}}});
   queue->push(3, std::array<OrderPlace, 1>{{{13}}});
-  EXPECT_EQ(queue->take(5, 6).value().order.offset, 12);
+  EXPECT_EQ(queue->take(5).value().order.offset, 12);
   EXPECT_TRUE(queue->withdraw(1));
   EXPECT_FALSE(queue->withdraw(2));
-  EXPECT_EQ(queue->take(4, 6).value().order.offset, 10);
-  EXPECT_EQ(queue->take(0, 6).value().order.offset, 13);
-  EXPECT_FALSE(queue->take(0, 6));
+  EXPECT_EQ(queue->take(4).value().order.offset, 10);
+  EXPECT_EQ(queue->take(0).value().order.offset, 13);
+  EXPECT_FALSE(queue->take(0));
   EXPECT_FALSE(queue->has_entries());
   EXPECT_EQ(queue->taker(2), 5);
   EXPECT_EQ(queue->taker(1), std::nullopt);
@@ -37,7 +37,7 @@ TEST(WorkQueue, RacingWorkersTakeEachEntryOnceWhileItsRoomIsReused) {
   for (uint32_t worker = 0; worker < kWorkers; worker++) {
     workers.emplace_back([&, worker](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::yield()) {
-        while (const auto taken = queue->take(worker, kWorkers)) {
+        while (const auto taken = queue->take(worker)) {
           EXPECT_EQ(taken->order.offset, taken->first + taken->index);
           EXPECT_EQ(taken->order.size, taken->gang_size);
           closings[taken->order.offset]++;

@@ -103,7 +103,7 @@ class InlineUnits final : public OwnUnits {
     answer.cpu_ns = surprises_.ns_per_byte * bytes;
     answer.round_ns = 1;
     loop_.post_after(std::chrono::nanoseconds(answer.cpu_ns), [this, answer] {
-      handlers_.on_answer(answer);
+      handlers_.on_answer(Answer(answer));
       handlers_.on_quiet();
     });
   }

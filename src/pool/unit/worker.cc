@@ -67,7 +67,7 @@ bool Worker::has_orders() const { return std::ranges::any_of(queues_, &WorkQueue
 
 bool Worker::run_next_order() {
   for (WorkQueue* const queue : queues_) {
-    const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
+    const std::optional<WorkQueue::Taken> taken = queue->take(id_);
     if (!taken) continue;
     meter_.start();
     auto [order, sheet] = load_order(orders_, taken->order, taken->index);
@@ -94,6 +94,7 @@ bool Worker::run_next_order() {
     const auto written = sheet && answer.outcome ? sheet->write(answer, frame_) : kNothing;
     if (written == kNothing) tell_pool(std::move(answer));
     if (written == kLast) links_.link(Backplane::kPoolSource)->ring();
+    if (spin_ != Duration::zero()) idle_since_ = Clock::now();
     return true;
   }
   return false;
@@ -118,6 +119,11 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   box_.first_ticket = taken.first;
   box_.first_box = order.box() - taken.index;
   box_.units.assign(taken.gang_size, std::nullopt);
+  const std::chrono::nanoseconds patience(std::get<BoxParcel>(order.work).patience_ns);
+  box_.patience = patience == Duration::zero() ? std::nullopt : std::optional<Duration>(patience);
+  box_.started = Clock::now();
+  box_.waited = {};
+  box_.has_stalled = false;
   BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
   box_.run = &run;
   if (taken.gang_size > 1) placement_->avoid_others();
@@ -137,12 +143,12 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
     }
     if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
   }
-  return answer ? std::move(*answer) : Answer{.attempt = attempt_};
+  if (answer && (box_.run || !answer->outcome)) return std::move(*answer);
+  return {.attempt = attempt_, .mishap = box_.has_stalled ? Mishap::kStalled : Mishap::kGaveUp};
 }
 
 template <class IsDone>
 bool Worker::poll_for(Duration spin, const IsDone& is_done) {
-  if (spin == Duration::zero()) return false;
   for (Time start{}, last{};; links_.confirm()) {
     for (int polls = 0; polls < kPollsBetweenClocks;
          polls++, relax(start == Time() ? 1 : kPausesInLongWait)) {
@@ -153,10 +159,18 @@ bool Worker::poll_for(Duration spin, const IsDone& is_done) {
       start = last = now;
       placement_->avoid_others();  // A worker that polls would hold up another on its core.
     }
-    meter_.add_polling(std::min(now - std::exchange(last, now), kLongestPolls));
-    if (now - start >= spin) return false;
+    const Duration polled = now - std::exchange(last, now);
+    meter_.add_polling(std::min(polled, kLongestPolls));
+    box_.waited += polled;
+    if (now - start >= spin || patience_left(now).value_or(spin) <= Duration::zero()) return false;
     if (now - start > kLongestPolls && may_hold_up_others()) std::this_thread::yield();
   }
+}
+
+std::optional<Duration> Worker::patience_left(Time now) const {
+  if (!box_.run || !box_.patience) return std::nullopt;
+  const Duration worked = now - box_.started - box_.waited;
+  return *box_.patience + worked - box_.waited;
 }
 
 // Yielding to any other thread would lose the core for milliseconds, and so stall the whole grid.
@@ -176,8 +190,18 @@ std::optional<uint32_t> Worker::unit_of(size_t index) {
   return unit;
 }
 
+bool Worker::is_spare() const {
+  if (spin_ == Duration::zero()) return false;
+  const uint32_t boxes = backplane_.queue(Priority::kPrompt).first_gang_size();
+  return boxes > 1 && boxes <= id_;
+}
+
 void Worker::wait_for_orders() {
-  if (poll_for(spin_, [this] { return has_orders(); })) return;
+  const Duration spin = spin_ == Duration::zero() ? spin_ : idle_since_ + spin_ - Clock::now();
+  if (spin > Duration::zero() && poll_for(spin, [this] { return has_orders(); })) {
+    if (is_spare()) poll_for(policy::kRightOfWay, [this] { return !is_spare(); });
+    return;
+  }
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
   if (placement_) placement_->leave();
   Sleepers& sleepers = backplane_.sleepers(backplane_.class_of(id_));
@@ -185,6 +209,7 @@ void Worker::wait_for_orders() {
   sleepers.add(unit);
   if (!has_orders()) backplane_.doorbell(id_).wait();
   sleepers.remove(unit);
+  if (spin_ != Duration::zero()) idle_since_ = Clock::now();
 }
 
 void Worker::wait_for_neighbours() {
@@ -193,9 +218,18 @@ void Worker::wait_for_neighbours() {
   };
   if (poll_for(std::max(spin_, policy::kSpinForNeighbours), has_new_neighbour)) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
+  const Time now = Clock::now();
+  std::optional<Duration> most = patience_left(now);
+  if (most && *most <= Duration::zero()) {
+    box_.has_stalled = true;
+    box_.run = nullptr;
+    return;
+  }
+  if (!box_.unsent.empty()) most = kSleepForUntakenBox;
   placement_->leave();
-  backplane_.doorbell(id_).wait(box_.unsent.empty() ? std::nullopt : std::optional(kSleepForUntakenBox));
+  backplane_.doorbell(id_).wait(most ? std::optional(ceil<std::chrono::microseconds>(*most)) : std::nullopt);
   placement_->take();
+  box_.waited += Clock::now() - now;
 }
 
 bool Worker::serve(uint32_t source) {

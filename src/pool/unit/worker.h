@@ -27,6 +27,10 @@ class Worker {
     BoxIndex first_box = 0;                      ///< Of those on this machine.
     std::vector<std::optional<uint32_t>> units;  ///< From `first_box` on, as far as they are known.
     std::vector<Relay> unsent;                   ///< Frames for boxes that no unit had taken yet.
+    Time started;
+    Duration waited{};                 ///< For neighbours, but for the first moments of each wait.
+    std::optional<Duration> patience;  ///< See `BoxParcel`.
+    bool has_stalled = false;
   };
 
   struct Interrupted {};
@@ -43,10 +47,15 @@ class Worker {
   bool serve(uint32_t source);
   bool poll_links() { return links_.poll(std::bind_front(&Worker::serve, this)); }
   /// Polls the links until anything comes or `is_done`, for at most `spin`. Returns whether either happened.
+  /// It also stops when a box runs out of patience.
   template <class IsDone>
   bool poll_for(Duration spin, const IsDone& is_done);
+  /// How much longer the box may wait.
+  std::optional<Duration> patience_left(Time now) const;
   /// Whether a unit that this one waits for may be waiting for its core.
   bool may_hold_up_others();
+  /// In a pool that polls: whether the next order is a chain that lower units can fill.
+  bool is_spare() const;
   void wait_for_orders();
   void wait_for_neighbours();
   void on_box_frame(const BoxHeader& header, ByteView body);
@@ -72,6 +81,7 @@ class Worker {
   AttemptId attempt_ = 0;           ///< Of the order under way,
   std::optional<Duration> budget_;  ///< and the CPU time after which it gives up in long growth.
   Box box_;
+  Time idle_since_ = Clock::now();  ///< Only kept in a pool that polls.
 };
 
 }  // namespace seamgrid::pool
