@@ -86,10 +86,10 @@ WorkerSigns& Backplane::signs(uint32_t worker) const {
 }
 
 std::span<ShownCore> Backplane::cores() const { return {header().cores.data(), units_ + 1}; }
-CorePlacement Backplane::pool_placement() const { return {cores(), units_}; }
+CorePlacement Backplane::pool_placement() const { return {cores(), units_, read_siblings()}; }
 std::optional<CorePlacement> Backplane::placement(uint32_t worker) const {
   if (worker >= units_) return std::nullopt;
-  return CorePlacement(cores(), worker);
+  return CorePlacement(cores(), worker, read_siblings());
 }
 
 Ring Backplane::worker_ring(uint32_t index) const {

@@ -1,9 +1,11 @@
 #include "pool/shm/core_placement.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
 #include <array>
+#include <fstream>
 #include <thread>
 
 #include "base/parallel.h"
@@ -37,6 +39,32 @@ TEST(CorePlacement, LeavesACoreThatAnotherShowsAndStaysUnpinned) {
       EXPECT_EQ(usable_cores(), 2);
     }
   });
+}
+
+/// As if the first two of these cores were one physical core.
+Siblings first_two_as_siblings(const std::vector<uint16_t>& entries) {
+  const TemporaryDirectory folder;
+  for (const int core : {entries[0] - 1, entries[1] - 1}) {
+    const Path topology = folder.path() / fmt::format("cpu{}/topology", core);
+    std::filesystem::create_directories(topology);
+    std::ofstream(topology / "thread_siblings_list") << entries[0] - 1 << ',' << entries[1] - 1 << '\n';
+  }
+  return read_siblings(folder.path());
+}
+
+TEST(CorePlacement, TakesAWholeCoreIfThereIsOneAndElseASibling) {
+  if (usable_cores() < 2) GTEST_SKIP() << "it needs two cores";
+  for (size_t count = 2; count <= std::min<size_t>(usable_cores(), 3); count++) {
+    on_cores(count, [](const std::vector<uint16_t>& entries) {
+      const Siblings siblings = first_two_as_siblings(entries);
+      for (int turn = 0; turn < 20; turn++) {
+        std::array<ShownCore, 2> table{};
+        table[0] = entries[turn % 2];
+        CorePlacement(table, 1, siblings).avoid_others();
+        EXPECT_EQ(table[1], entries.size() == 3 ? entries[2] : entries[1 - turn % 2]);
+      }
+    });
+  }
 }
 
 TEST(CorePlacement, StaysIfNoCoreIsVacantAndShowsNothingOnceItLeaves) {
