@@ -149,8 +149,8 @@ DistancePoint measure_distance(uint32_t distance, const SimulatedDevice& device,
   const auto whole = start_pool(units, LateWindows::kWait);
   // A grid that the flags ask for shows its own tail. Any other is a node's: it gives way when cores are
   // taken.
-  const bool is_forced =
-      options.grid || point.protocol != GridProtocol::kChain || options.effort != Effort::kBounded;
+  const bool is_forced = options.grid || point.grid.units() == 1 || point.protocol != GridProtocol::kChain ||
+                         options.effort != Effort::kBounded;
   const auto [grid_pool, grid_model] =
       is_forced && point.grid.units() == units
           ? whole

@@ -60,6 +60,38 @@ TEST_P(UnitFaults, NothingIsWrongWhileUnitsAreStoppedAndKilledAtRandom) {
 INSTANTIATE_TEST_SUITE_P(Pool, UnitFaults, testing::Values(GridShape{}, GridShape{2, 1, 2}),
                          [](const auto& info) { return to_string(info.param); });
 
+TEST(Pool, ChainsThatGiveWayAreRightWhileUnitsAreStoppedAndKilledAtRandom) {
+  constexpr uint32_t kUnits = 4;
+  spdlog::set_level(spdlog::level::err);
+  TestStream stream(windowed_surface_code(9), Rule::kCorrelated, 2);
+  stream.add({.length = 1500, .max_batch = 30});
+  std::mt19937 random(1);  // NOLINT: the same faults in each run.
+  for (const Duration spin : {Duration(), Duration(std::chrono::milliseconds(1))}) {
+    asio::io_context io;
+    PoolOptions options = test_pool_options(kUnits);
+    options.spin = spin;
+    Pool pool(io, options);
+    run_until(io, [&] { return pool.stats().responsive_units == kUnits; });
+    // A chain on a busy machine may always give way, so it goes on until one hasn't.
+    uint64_t on_chains = 0;
+    while ((on_chains == 0 || pool.stats().repeated_windows == 0) && !testing::Test::HasFailure()) {
+      // The rounds come a few at a time, so that most parcels are one window.
+      TestReader reader(pool, stream, {.quickest_chain = GridShape{1, 1, 3}}, 0);
+      for (size_t next = 0; !reader.done() && !HasFailure(); next++) {
+        const std::vector<pid_t> pids = pool.unit_pids();
+        for (const pid_t pid : pids) kill(pid, SIGCONT);
+        reader.let_in(next + 1 < stream.segments().size() ? stream.segments()[next].depends_until + 30
+                                                          : UINT64_MAX);
+        io.poll();
+        if (const std::vector<pid_t> now = pool.unit_pids(); random() % 3 == 0 && !now.empty())
+          kill(now[random() % now.size()], random() % 4 == 0 ? SIGKILL : SIGSTOP);
+        run_until(io, [&] { return reader.done() || reader.segments_read() > next; });
+      }
+      on_chains += reader.multi_unit_defects;
+    }
+  }
+}
+
 TEST(Pool, KeepsTheCpuTimeOfDeadUnitsAndLeavesNoProcess) {
   asio::io_context io;
   std::vector<pid_t> pids;

@@ -145,6 +145,20 @@ TEST_F(LongStringTest, ABulkWorkerShowsItsProgressAndHeedsACancellation) {
   EXPECT_FALSE(answer_to(1).outcome);
 }
 
+TEST_F(LongStringTest, ABoxLosesPatienceWithANeighbourThatNeverComes) {
+  const Extent extent{.rounds = 40, .shot_length = 40};
+  const Parcel parcel{extent, {{0, 40, 0, failed_batch(extent, 0).edges}}, 40, std::vector<EdgeIndex>()};
+  const BoxParcel boxes{.parcel = parcel,
+                        .shape = {1, 1, 2},
+                        .protocol = GridProtocol::kChain,
+                        .patience_ns = 300'000,
+                        .boxes = 2};
+  units_.start({Order{1, toric_.place(), Rule::kPlain, boxes, 1'000'000}}, Priority::kPrompt, Clock::now());
+  units_.wake_units(Clock::now());
+  EXPECT_FALSE(answer_to(1).outcome);
+  EXPECT_EQ(answer_to(1).mishap, Mishap::kStalled);
+}
+
 TEST_F(LongStringTest, ACrashIsChargedOnlyToTheWorkerThatHadIt) {
   start(rare_, 1, Priority::kBulk, seconds(100));
   start(rare_, 2, Priority::kPrompt, seconds(100));

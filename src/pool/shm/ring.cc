@@ -100,6 +100,11 @@ void RingReader::prefetch() const {
     fetch_for_reading({next_.cell, std::min(sizeof tag + tag.size, kMostFetchedBytes)});
 }
 
+void RingReader::expect() const {
+  constexpr size_t kUsualCells = 3;
+  fetch_for_reading({next_.cell, std::min(kUsualCells, ring_.cells_from(next_)) * Ring::kCellBytes});
+}
+
 bool RingReader::made_room() {
   // The fence waits for all this thread's writes. A writer that waits has filled the ring, so it is soon
   // enough.

@@ -97,6 +97,8 @@ class RingReader {
   bool has_news() const { return next_.has_record(); }
   /// Starts fetching what has come, so that the misses of several rings overlap.
   void prefetch() const;
+  /// Starts fetching what may have come.
+  void expect() const;
   /// The next whole frame, aligned to four bytes. It is valid until the next call, which gives its room back.
   std::optional<ByteView> read();
   /// Whether the writer must be told that there is room. Ask after reading all.

@@ -23,6 +23,7 @@ class RingLink {
   /// Like `send`, but doesn't wait until the peer can see the frame, which takes a cache miss. So if the peer
   /// is just falling asleep it may miss the frame, and `confirm` must follow soon.
   void post(ByteView head, ByteView body) {
+    in_.expect();
     out_.write(head, body);
     unconfirmed_ = peer_.seems_watched();
     if (!unconfirmed_) peer_.ring();
