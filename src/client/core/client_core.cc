@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFastTick = 2ms;   // While corrections flow, so that a node's pause is noticed at once.
-constexpr Duration kSlowTick = 10ms;  // For the consumers' timeouts.
+constexpr Duration kSlowTick = 10ms;  // For the streams' timeouts.
 constexpr Duration kIdleTick = 1s;    // With no stream or request, only to follow the cluster's members.
 static_assert(kIdleTick < kHangUpAfter);
 
@@ -41,6 +41,7 @@ StreamTable<StreamEnd>& ClientCore::table_of(const StreamEnd& stream) {
 void ClientCore::add(StreamEnd& stream) {
   table_of(stream).add(stream.id(), stream);
   if (!may_wait_long(stream.record())) impatient_ends_++;
+  if (has_thin_entries(stream.record())) thin_ends_++;
   if (free_alarms_.empty()) {
     free_alarms_.push_back(ends_.size());
     ends_.emplace_back();
@@ -54,6 +55,7 @@ void ClientCore::add(StreamEnd& stream) {
 void ClientCore::remove(StreamEnd& stream) {
   table_of(stream).remove(stream.id(), stream);
   if (!may_wait_long(stream.record())) impatient_ends_--;
+  if (has_thin_entries(stream.record())) thin_ends_--;
   alarms_.set(stream.alarm, Time::max());
   ends_[free_alarms_.emplace_back(stream.alarm)] = nullptr;
   std::ranges::replace(touched_, &stream, nullptr);
@@ -116,6 +118,10 @@ void ClientCore::stop_idling() {
   if (std::exchange(idle_, false)) timer_->set(loop_.now());
 }
 
+void ClientCore::ring_alarms(Time now) {
+  while (const std::optional<size_t> alarm = alarms_.pop(now)) ends_[*alarm]->tick(now);
+}
+
 void ClientCore::tick() {
   const Time now = loop_.now();
   links_.tick(now);
@@ -126,9 +132,11 @@ void ClientCore::tick() {
         if (stream != nullptr) stream->fail(*rejection);
       }
     }
+    ring_alarms(now);
     consumers_.tick(now);
+  } else if (thin_ends_ != 0) {
+    ring_alarms(now);  // A late holder must be covered at once.
   }
-  while (const std::optional<size_t> alarm = alarms_.pop(now)) ends_[*alarm]->tick(now);
   idle_ = streams() == 0 && requests_.empty();
   timer_->set(now + (idle_ ? kIdleTick : consumers_.flowing(now) ? kFastTick : kSlowTick));
 }

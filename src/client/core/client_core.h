@@ -48,6 +48,7 @@ class ClientCore {
   void end_turn();
   Duration longest_rest() const;
   void stop_idling();
+  void ring_alarms(Time now);
   void tick();
   void on_reply(NodeId replica, const roundlog::Reply& reply, Time now);
   StreamTable<StreamEnd>& table_of(const StreamEnd& stream);
@@ -70,6 +71,7 @@ class ClientCore {
   Duration longest_rest_ = kLongestRest;
   Time next_slow_tick_;
   size_t impatient_ends_ = 0;
+  size_t thin_ends_ = 0;
   bool idle_ = false;  ///< The timer is set for `kIdleTick`.
 };
 
