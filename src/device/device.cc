@@ -40,7 +40,7 @@ std::unique_ptr<device::Core> make_core(std::string_view text, const Model& mode
                         std::unique_ptr<device::SoftTape> soft) {
     for_the_circuit([&] { check_fits_kernel(decoded, length); });
     device::check_length_is_clear(options.cluster, options.stream, model, wanted, [&]() -> std::string {
-      const std::string doubt = device::doubt_about_rounds(circuit, model);
+      std::string doubt = device::doubt_about_rounds(circuit, model);
       if (!doubt.empty() || wanted.trusts_model) return doubt;
       const Round compared = steps.sampled() != 0 ? steps.sampled() : model.source_length();
       if (device::has_same_edges(circuit, model, compared)) return {};

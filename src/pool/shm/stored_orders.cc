@@ -74,7 +74,8 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
     const uint32_t boxes = next.boxes = order.boxes();
     if (boxes > 1) {
       SG_CHECK(orders.size() == 1);
-      if ((stored.sheet = store.reserve(AnswerSheet::size_for(boxes, rounds.size)))) {
+      stored.sheet = store.reserve(AnswerSheet::size_for(boxes, rounds.size));
+      if (stored.sheet) {
         AnswerSheet(store.writable(*stored.sheet), boxes).clear();
         next.sheet_offset = stored.sheet->offset;
         next.sheet_size = stored.sheet->size;
