@@ -30,7 +30,7 @@ JobCursor read_job_cursor(const Blob& state, StreamSighting::Detail detail) try 
   auto cursor = unpack<JobCursor>(state.view());
   if (cursor.rest.size() == 0) return {};
   if (detail == Detail::kAll) return cursor;
-  return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob()};
+  return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob(), {}, cursor.joined};
 } catch (const Error&) {
   return {};
 }

@@ -24,7 +24,9 @@ struct JobCursor {
   bool done = false;  ///< The stream has no more rounds, and all are counted.
   Blob tally;
   Blob rest;
-  SG_FIELDS(done, tally, rest)
+  /// Of a striped stream's head, which has no rounds: how far the whole stream is counted.
+  std::optional<uint64_t> joined;
+  SG_FIELDS(done, tally, rest, joined)
 };
 
 /// A job's stream, as one replica sees it. Its cursor may be behind the others', but is never wrong: a tally
@@ -35,7 +37,7 @@ struct StreamSighting {
   RunTag run = 0;
   uint32_t index = 0;
   StreamId id = 0;
-  uint64_t round = 0;      ///< Of the cursor.
+  uint64_t round = 0;      ///< Of the cursor, or its `joined`.
   uint32_t unused_ms = 0;  ///< Since any client last spoke of it here.
   JobCursor cursor;
   SG_FIELDS(run, index, id, round, unused_ms, cursor)

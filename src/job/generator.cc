@@ -24,6 +24,11 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
       machine_(machine),
       links_(loop_, machine.network(), setup.cluster, own_member(setup),
              std::bind_front(&JobGenerator::on_node_news, this)),
+      stripe_post_(loop_, links_,
+                   [this](NodeId from, StripeMail mail) {
+                     if (const auto run = runs_.find(mail.run); run != runs_.end() && run->second.share)
+                       run->second.share->on_stripe_mail(from, std::move(mail));
+                   }),
       taker_(self_, setup.replicas, loop_, links_),
       follower_(
           self_, loop_, links_,
@@ -193,6 +198,9 @@ void JobGenerator::step() {
   SG_CHECK(runs_.size() == catalog_->stream_counts.size());
   loader_.step(catalog_);
   for (auto& [tag, run] : runs_) tend(tag, run);
+  stripe_post_.follow(catalog_->members, std::ranges::any_of(runs_, [this](const auto& run) {
+                        return run.second.share && !loader_[run.first].planned->heads.empty();
+                      }));
   for (const auto& [id, job] : catalog_->jobs) {
     // Its end may have to wait long for some stream's replicas.
     if (const JobRun& record = job.current();
@@ -221,6 +229,7 @@ void JobGenerator::tend(RunTag tag, Run& run) {
         loaded.loaded.size() < loaded.planned->plan.devices.size())
       return;
     run.share = loaded.devices->make_share();
+    run.share->send_stripe_mail_by(stripe_post_.sender());
     for (const auto& [index, round] : follower_.counts().cursors(tag))
       starts_.on_least_age(tag, run.share->least_age(index, round));
   }
@@ -228,10 +237,20 @@ void JobGenerator::tend(RunTag tag, Run& run) {
   if (const std::optional<Time> start = starts_.start_of(tag)) run.share->start(*start);
   if (now >= run.paced_at + JobPolicy::kCountEvery)
     std::tie(run.pace, run.paced_at) = std::pair(run.share->take_pace(), now);
+  tell_join_ends(tag, run);
   if (now > heard_node_at_ + Policy::kNodeSilence) run.share->let_go();
   if (now >= run.asked_for_counts_at + Policy::kAskForCountsEvery && run.share->lacks_counts(now)) {
     run.asked_for_counts_at = now;
     follower_.ask_for_counts(tag);
+  }
+}
+
+void JobGenerator::tell_join_ends(RunTag tag, Run& run) {
+  if (loop_.now() < run.told_join_ends_at + JobPolicy::kTellJoinEndEvery) return;
+  for (const uint32_t head : loader_[tag].planned->heads) {
+    if (!follower_.counts().is_done(tag, head)) continue;
+    stripe_post_.sender()(std::nullopt, {tag, head, JoinEnd{}});
+    run.told_join_ends_at = loop_.now();
   }
 }
 

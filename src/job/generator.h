@@ -5,6 +5,7 @@
 #include "job/lead/follower.h"
 #include "job/placement/stream_taker.h"
 #include "job/streams/run_starts.h"
+#include "job/stripes/stripe_post.h"
 
 namespace seamgrid {
 
@@ -39,6 +40,7 @@ class JobGenerator {
     Time asked_for_counts_at;
     StreamsPace pace;  ///< Its share's, over the time between two of the lead's counts.
     Time paced_at;
+    Time told_join_ends_at;
   };
 
   void on_node_news(const NodeNews& news);
@@ -57,6 +59,8 @@ class JobGenerator {
   /// See `RunReport`.
   bool is_unable(RunTag run) const;
   void tend(RunTag tag, Run& run);
+  /// Says which of the run's heads its node shows as done, so that their substreams end.
+  void tell_join_ends(RunTag tag, Run& run);
   /// The runs whose streams it may take.
   std::map<RunTag, Share*> ready_shares() const;
   /// Without the streams that have moved to this node, for as long as their devices aren't loaded.
@@ -88,6 +92,7 @@ class JobGenerator {
   std::map<RunTag, Run> runs_;  ///< Invariant: the active runs of `catalog_`, as in `loader_`.
   RunLoader loader_{machine_};
   RunStarts starts_{self_, loop_, links_};
+  StripePost stripe_post_;
   StreamTaker taker_;
   Follower follower_;
   Election election_;

@@ -30,7 +30,15 @@ class GeneratorLinks {
   };
 
   /// Whose mail it is. Each has its own type of message. The numbers are part of the wire format.
-  enum class Topic : uint8_t { kHost = wire::JobMail::kOfHost, kStreams, kClocks, kLead, kFollower, kCount };
+  enum class Topic : uint8_t {
+    kHost = wire::JobMail::kOfHost,
+    kStreams,
+    kClocks,
+    kLead,
+    kFollower,
+    kStripes,
+    kCount
+  };
 
   struct Handlers {
     /// An `Error` from this, as from `unpack`, only drops that mail.

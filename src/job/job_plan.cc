@@ -1,7 +1,9 @@
 #include "job/job_plan.h"
 
 #include "catalog/record.h"
+#include "job/policy.h"
 #include "job/streams/stagger.h"
+#include "job/stripes/choice.h"
 #include "noise/sampler.h"
 #include "rounds/window_size.h"
 #include "sweep/results/report.h"
@@ -114,7 +116,13 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
   std::map<std::string, uint64_t> streams;
   for (const JobPlan::Entry& stored : plan.entries) {
     const StreamEntry& entry = stored.entry;
-    streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
+    streams[entry.user.empty() ? job.owner : entry.user] += stored.stream_count();
+    if (const std::optional<Striping>& striping = stored.striping) {
+      striping->check();
+      if (striping->start != Position() || striping->shot_length != stored.shot_length ||
+          !why_job_cannot_stripe(plan, stored).empty())
+        throw Error("the job's plan is malformed");
+    }
     if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
         !std::ranges::all_of(entry.compare_with, [](Rule rule) { return has_rule(kRuleVersion, rule); }) ||
         !has_sound_clock(entry) || (suits_no_stream(entry) && !stored.unlogged) ||
@@ -153,6 +161,8 @@ ClusterVersion JobPlan::needs() const {
     return stored.entry.rate && stored.entry.stated_rounds.value_or(stored.shot_length) != stored.shot_length;
   };
   if (std::ranges::any_of(entries, has_other_rounds)) return ClusterVersion::k6;
+  const auto is_striped = [](const Entry& stored) { return stored.striping.has_value(); };
+  if (std::ranges::any_of(entries, is_striped)) return ClusterVersion::k6;
   if (!dealt_points.empty()) return ClusterVersion::k6;
   if (prior.count() != 0) return ClusterVersion::k6;
   const auto is_split = [](const Entry& stored) { return stored.entry.estimator == Estimator::kSplitting; };
@@ -207,7 +217,8 @@ RunRoom JobPlan::room(const std::string& owner, const std::vector<StreamSizes>& 
     if (entries[i].unlogged) continue;
     const StreamEntry& entry = entries[i].entry;
     auto& [in_all, largest] = room.users[entry.user.empty() ? owner : entry.user];
-    in_all = static_cast<uint64_t>(std::min(in_all + double(entry.count) * by_entry.at(i).most_bytes, 1e15));
+    const auto streams = static_cast<double>(entries[i].stream_count());
+    in_all = static_cast<uint64_t>(std::min(in_all + streams * by_entry.at(i).most_bytes, 1e15));
     largest = std::max(largest, by_entry.at(i).most_bytes);
   }
   return room;
@@ -318,15 +329,49 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
     StreamName& name = streams[i].name;
     name = {name.user.empty() ? owner : name.user, fmt::format("job-{}-{}-{}", job.id, number, i)};
   }
+  add_substreams();
 } catch (const nlohmann::json::exception& error) {
   throw Error("the job's files are malformed: {}", error.what());
+}
+
+void PlannedRun::add_substreams() {
+  whole_streams = streams.size();
+  for (uint32_t head = 0; head < whole_streams; ++head) {
+    const std::optional<Striping>& striping = plan.entries[entry_of[head]].striping;
+    if (!striping) continue;
+    heads.push_back(head);
+    streams[head].plan.striping = striping;
+    places[head].head = head;
+    places[head].first_substream = streams.size();
+    for (uint32_t i = 0; i < striping->substreams; ++i) {
+      NamedPlan substream = streams[head];
+      substream.name.name += fmt::format("-{}", i);
+      substream.plan.substream = i;
+      streams.push_back(std::move(substream));
+    }
+    places.resize(streams.size(), StreamPlace(places[head]));
+    entry_of.resize(streams.size(), uint32_t{entry_of[head]});
+  }
+}
+
+Duration PlannedRun::stagger(uint32_t index) const {
+  return stagger_of(index < whole_streams ? index : places.at(index).head, whole_streams);
+}
+
+uint32_t PlannedRun::microcores(uint32_t index) const {
+  const uint32_t whole = plan.entries.at(entry_of.at(index)).stream_microcores;
+  const StreamPlan& stream = streams[index].plan;
+  if (!stream.striping) return whole;
+  return static_cast<uint32_t>(stream.substream
+                                   ? JobPolicy::kWorkOfStriping * whole / stream.striping->substreams
+                                   : 1e6 * JobPolicy::kCoresPerStream);
 }
 
 Round PlannedRun::rounds_due(uint32_t index, Duration age, uint64_t errors) const {
   const StreamPlan& stream = streams.at(index).plan;
   const std::optional<RoundClock> clock = stream.clock(Time());
   if (!clock) return 0;
-  age -= stagger_of(index, streams.size());
+  age -= stagger(index);
   for (const std::optional<double>& stop : {plan.seconds, stream.entry.stop_s}) {
     if (stop) age = std::min(age, from_seconds(*stop));
   }

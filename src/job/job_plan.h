@@ -41,8 +41,14 @@ struct JobPlan {
     std::string experiment;
     std::string replaces;
     uint32_t stream_microcores = 0;  ///< See `StreamRecord::expected_microcores`.
+    std::optional<Striping> striping;
     SG_FIELDS(entry, device, shot_length, unlogged, shot_work, strong_id, metadata, decoder, experiment,
-              replaces, stream_microcores)
+              replaces, stream_microcores, striping)
+
+    /// In the catalog. A striped stream has a head and its substreams.
+    uint64_t stream_count() const {
+      return unlogged ? 0 : uint64_t{entry.count} * (striping ? striping->substreams + 1 : 1);
+    }
   };
   /// `JobRun::devices` holds each one's `stored_form`, in this order.
   struct StoredDevice {
@@ -135,6 +141,9 @@ struct PlannedRun {
   struct StreamPlace {
     uint32_t point = 0;
     uint32_t device = 0;
+    /// Of a striped stream's head and substreams: the indices of the head, and of the first substream.
+    uint32_t head = 0;
+    uint32_t first_substream = 0;
   };
 
   /// Throws `Error` if the files make no sense.
@@ -143,6 +152,10 @@ struct PlannedRun {
   /// The rounds that a stream's clock has called for at that age of the run, if its point has so many new
   /// errors.
   Round rounds_due(uint32_t index, Duration age, uint64_t errors) const;
+  /// See `stagger_of`. A striped stream's parts share one.
+  Duration stagger(uint32_t index) const;
+  /// See `StreamRecord::expected_microcores`.
+  uint32_t microcores(uint32_t index) const;
   /// What the catalog is asked to create.
   StreamRecord wanted_stream(uint32_t index) const;
 
@@ -154,9 +167,15 @@ struct PlannedRun {
   std::string basis;          ///< See `JobResult`.
   Tallies earlier;            ///< With this run's points too.
   std::vector<Point> points;  ///< In the order in which the plan's entries first name them.
+  /// The workload's, of which a striped one is its head. Then come the substreams of each head in turn.
   std::vector<NamedPlan> streams;
+  uint32_t whole_streams = 0;  ///< How many are the workload's.
+  std::vector<uint32_t> heads;
   std::vector<StreamPlace> places;  ///< As in `streams`, like the next.
   std::vector<uint32_t> entry_of;
+
+ private:
+  void add_substreams();
 };
 
 /// Both are stored with a format version and a checksum.

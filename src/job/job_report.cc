@@ -53,6 +53,27 @@ StreamFigures figures_of(const RunCounts& counts, uint32_t index) try {
   return {.done = true, .failure = fmt::format("its cursor can't be read: {}", error.what())};
 }
 
+/// Adds to a head's figures what only the generators of one of its substreams know.
+void add_substream(const StreamFigures& substream, StreamFigures& head) {
+  const Offers& offers = substream.offers;
+  head.offers += {.refused = offers.refused,
+                  .batches = offers.batches,
+                  .bytes = offers.bytes,
+                  .defects = offers.defects,
+                  .making_cpu_seconds = offers.making_cpu_seconds};
+  // A refusal of a lead-in counts in two substreams.
+  head.offers.refused = std::min(head.offers.refused, head.offers.due);
+  head.refused_after_moves =
+      std::min(head.refused_after_moves + substream.refused_after_moves, head.offers.refused);
+  head.checker.deliveries.wrong += substream.checker.deliveries.wrong;
+  head.checker.deliveries.compared_with_reference += substream.checker.deliveries.compared_with_reference;
+  head.checking_cpu_seconds += substream.checking_cpu_seconds;
+  head.ack.add(substream.ack);
+  head.making.add(substream.making);
+  head.moves += substream.moves;
+  if (head.failure.empty()) head.failure = substream.failure;
+}
+
 StreamOutcome outcome_of(const StreamFigures& figures) {
   StreamOutcome outcome{
       {figures.offers, figures.checker.deliveries, false},
@@ -83,9 +104,10 @@ void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams,
       const StreamTimeline::Sample sample =
           at < own.size() ? own[at] : StreamTimeline::Sample{last.due, 0, last.refused};
       const UsersRounds users = run.streams[i].plan.users_rounds();
+      sum.refused += users(sample.refused);
+      if (i >= run.whole_streams) continue;
       sum.due += users(sample.due);
       sum.delivered += users(sample.due - sample.backlog);
-      sum.refused += users(sample.refused);
       if (sample.worst_lag_us == 0) continue;
       const Duration lag = std::chrono::microseconds(sample.worst_lag_us);
       outcome.timeline.add_lag(lag, 1);
@@ -95,7 +117,7 @@ void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams,
   }
   double end_s = interval * static_cast<double>(samples);
   for (const StreamFigures& stream : streams) end_s = std::max(end_s, stream.last_arrival_s);
-  for (size_t i = 0; i < streams.size(); ++i) {
+  for (size_t i = 0; i < run.whole_streams; ++i) {
     if (run.streams[i].plan.entry.rate)
       outcome.spikes.add(end_s, i, std::chrono::microseconds(streams[i].timeline.worst_lag_us_from(samples)));
   }
@@ -109,7 +131,7 @@ void report_moves(const PlannedRun& run, const std::vector<StreamFigures>& strea
   uint64_t moves = 0;
   size_t moved = 0;
   Round refused = 0;
-  for (size_t i = 0; i < streams.size(); ++i) {
+  for (size_t i = 0; i < run.whole_streams; ++i) {
     const StreamFigures& stream = streams[i];
     outside.add(stream.lag);
     after.add(stream.lag_after_moves);
@@ -121,6 +143,11 @@ void report_moves(const PlannedRun& run, const std::vector<StreamFigures>& strea
     report["by_stream"][i].update({{"generators", stream.generators},
                                    {"moves", stream.moves},
                                    {"lag_outside_moves_ms", quantiles(stream.lag)}});
+    const std::optional<Striping>& striping = run.streams[i].plan.striping;
+    report["by_stream"][i]["substreams"] = striping ? striping->substreams : 1;
+    for (uint32_t j = 0; striping && j < striping->substreams; ++j)
+      report["by_stream"][i]["substream_generators"].push_back(
+          streams[run.places[i].first_substream + j].generators);
   }
   report["moves"] = {{"count", moves},
                      {"streams", moved},
@@ -324,7 +351,11 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   double last_arrival_s = 0;
   const Duration least_age = from_seconds(counts.progress.led_seconds.value_or(0));
   for (uint32_t i = 0; i < run.streams.size(); ++i) {
-    const StreamFigures& figures = streams.emplace_back(figures_of(counts, i));
+    streams.push_back(figures_of(counts, i));
+    if (i >= run.whole_streams) add_substream(streams[i], streams[run.places[i].head]);
+  }
+  for (uint32_t i = 0; i < run.whole_streams; ++i) {
+    const StreamFigures& figures = streams[i];
     outcome.streams.push_back(outcome_of(figures));
     // The clock of a stream that has no generator goes on, though its cursor doesn't say so.
     if (Round& due = outcome.streams.back().offers.due; !figures.done)
@@ -343,7 +374,8 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   Json& report = results.report = {{"name", record.at("name")},   {"job", run.job_id},
                                    {"run", run.number},           {"seed", run.plan.seed},
                                    {"scale", record.at("scale")}, {"unreachable_seconds", 0}};
-  report.update(make_report(run.streams, outcome, results.tallies));
+  report.update(
+      make_report({run.streams.begin(), run.streams.begin() + run.whole_streams}, outcome, results.tallies));
   // No generator keeps these.
   report.erase("lag_after_stop_ms");
   report["client_ns_per_defect"].erase("reference");

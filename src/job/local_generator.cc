@@ -19,7 +19,7 @@ class ClientAccess final : public StreamAccess {
  public:
   explicit ClientAccess(Client& client) : client_(client) {}
 
-  JobStream::Open opener(Wanted wanted) override {
+  HeldStream::Open opener(Wanted wanted) override {
     return [this, wanted = std::move(wanted)](const auto& on_readable, const auto& on_acknowledged) {
       const auto& [stream, model, timeout, waits, load] = wanted;
       return client_.take_over(stream, model, on_readable, on_acknowledged, timeout, waits, load);

@@ -38,6 +38,22 @@ struct JobPolicy {
   /// How much of its clock a stream that is near the limit may send ahead of its corrections.
   static constexpr Duration kAheadOfCorrections = Ms(2000);
 
+  // Striped streams. journal/decisions/striped-jobs.md.
+
+  /// A node should have so many times the cores that one substream needs, so that a survivor can carry two.
+  static constexpr double kRoomForASubstream = 2.3;
+  /// Lead-ins are sent and decoded twice.
+  static constexpr double kWorkOfStriping = 1.16;
+  /// Just under the time between two looks at a stream, so that each has a word.
+  static constexpr Duration kJoinerSpeaksEvery = Ms(40);
+  /// The substreams keep all that is after the head's cursor.
+  static constexpr Duration kJoinerConfirmsEvery = Ms(1000);
+  static constexpr uint64_t kJoinerConfirmsEveryDefects = 8 << 20;
+  /// A joiner that has been replaced finds that out well within this.
+  static constexpr Duration kLongestOutdatedJoiner = Ms(30'000);
+  /// By each generator whose node has a head that is done, until the run ends.
+  static constexpr Duration kTellJoinEndEvery = Ms(500);
+
   // Clocks.
 
   /// Work without a rate is charged this much, at most, of a time in which it couldn't go on.

@@ -12,6 +12,7 @@
 #include "job/job_client.h"
 #include "job/job_plan.h"
 #include "job/policy.h"
+#include "job/stripes/choice.h"
 #include "pool/planner.h"
 #include "sweep/results/display.h"
 #include "sweep/sweep.h"
@@ -76,8 +77,7 @@ uint32_t microcores_for(PreparedEntry prepared) {
 }
 
 /// Adds the entries to the plan, and returns their distinct devices.
-std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, const std::string& owner,
-                                                JobPlan& plan, JobRun& run) {
+std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, JobPlan& plan) {
   std::vector<const SimulatedDevice*> devices;
   std::map<const SimulatedDevice*, uint32_t> index_of;
   for (const bool unlogged : {false, true}) {
@@ -93,10 +93,29 @@ std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, cons
                               unlogged ? work_of_shot(device->model, shot_length) : 0, point.strong_id,
                               point.metadata.dump(), point.decoder, point.experiment, point.replaces,
                               unlogged ? 0 : microcores_for(prepared)});
-      run.streams[entry.user.empty() ? owner : entry.user] += unlogged ? 0 : entry.count;
     }
   }
   return devices;
+}
+
+StripingRoom striping_room(const ClusterStatus& status) {
+  StripingRoom room{.is_new_enough = status.catalog.version >= ClusterVersion::k6};
+  size_t units = 0;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || node.reply->report.unit_pids.empty()) continue;
+    ++room.nodes;
+    units += node.reply->report.unit_pids.size();
+  }
+  room.units = static_cast<double>(units) / static_cast<double>(std::max<size_t>(room.nodes, 1));
+  return room;
+}
+
+/// Fills in what the catalog checks against the users' limits.
+void note_streams(const JobPlan& plan, const std::string& owner, JobRun& run) {
+  run.streams.clear();
+  for (const JobPlan::Entry& stored : plan.entries)
+    run.streams[stored.entry.user.empty() ? owner : stored.entry.user] += stored.stream_count();
+  run.room = plan.room(owner, plan.sizes);
 }
 
 }  // namespace
@@ -140,7 +159,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record =
       run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  const std::vector<const SimulatedDevice*> devices = add_entries(paths, owner, plan, run);
+  const std::vector<const SimulatedDevice*> devices = add_entries(paths, plan);
   for (const SimulatedDevice* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
@@ -149,14 +168,23 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.check_failures();
   run.keeps_devices = failures.per_point != 0;
   plan.sizes = plan.measure([&](uint32_t device) -> const Model& { return devices[device]->model; });
-  run.room = plan.room(owner, plan.sizes);
+  // The cluster checks the limits again, but by then the models would have been sent.
+  const auto stripe_within_limits = [&](bool chooses) {
+    stripe_entries(plan, devices, striping_room(before), chooses);
+    note_streams(plan, owner, run);
+    check_run_limits(before.catalog, cluster.cluster(), caller, run);
+  };
+  try {
+    stripe_within_limits(/*chooses=*/true);
+  } catch (const Error& error) {
+    stripe_within_limits(/*chooses=*/false);
+    log_warning("streams that need several machines each get one, since with substreams {}", error.what());
+  }
   if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
     throw Error(
         "some nodes are too old to save failed shots, split, postselect, compare rules, go on from "
         "results or count a clock in a file's stated rounds; upgrade them all, or use `seamgrid sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
-  // The cluster checks this again, but by then the models would have been sent.
-  check_run_limits(before.catalog, cluster.cluster(), caller, run);
   check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
   for (const auto& [node_id, node] : before.nodes) {

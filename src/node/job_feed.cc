@@ -61,13 +61,14 @@ void JobFeed::take_changes() {
 
 void JobFeed::read_cursor(Replica& replica) const {
   const roundlog::SavedCursor cursor = sources_.cursor(replica.news.id);
-  replica.news.round = cursor.progress.position.round;
   // Blobs never change, so one that is still held has the same bytes.
   const Blob& state = cursor.state;
-  if (state.view().data() == replica.state.view().data() && state.size() == replica.state.size()) return;
-  replica.state = state;
-  replica.news.cursor = read_job_cursor(state, StreamSighting::Detail::kTally);
-  replica.tally_is_due = true;
+  if (state.view().data() != replica.state.view().data() || state.size() != replica.state.size()) {
+    replica.state = state;
+    replica.news.cursor = read_job_cursor(state, StreamSighting::Detail::kTally);
+    replica.tally_is_due = true;
+  }
+  replica.news.round = replica.news.cursor.joined.value_or(cursor.progress.position.round);
 }
 
 void JobFeed::make_due(Replica& replica) {

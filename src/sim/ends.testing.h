@@ -8,6 +8,8 @@
 
 namespace seamgrid::simulator {
 
+class StripedChecker;
+
 /// Planted in the way that a job's stream moves. See `Bug`.
 enum class MoveBug : uint8_t { kNone, kReadsAgainWhatABatonCounts, kHidesItsDelays };
 
@@ -55,6 +57,9 @@ struct Stream {
   uint32_t producers = 0;
   uint32_t consumers = 0;
   std::optional<NodeId> generator;  ///< Of a job's stream: the last that opened it.
+  /// Set for a job's striped stream's head and substreams. It judges their corrections and cursors.
+  std::shared_ptr<StripedChecker> striped;
+  std::optional<uint32_t> substream;
 };
 
 /// By a newer end, or by the deletion of a job's stream. Any other failure throws `Violation`.

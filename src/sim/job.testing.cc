@@ -5,21 +5,25 @@
 #include "job/job_report.h"
 #include "job/policy.h"
 #include "sim/job_machine.testing.h"
+#include "sweep/results/report.h"
 
 namespace seamgrid::simulator {
 namespace {
 
 Blob stored_plan(const JobOptions& options) {
   const Shots& shots = Shots::of_model(options.stream.model);
-  const JobPlan::Entry clocked{
+  JobPlan::Entry clocked{
       .entry = {.count = options.streams,
                 .rule = options.stream.rule,
                 .rate = options.stream.batch_rounds / to_seconds(options.stream.batch_period),
                 .stop_rules = {options.clocked_shots, options.clocked_errors}},
-      .shot_length = shots.length(),
+      .shot_length = options.is_endless ? kEndless : shots.length(),
       .metadata = R"({"rounds": null})",
       .decoder = "simulated",
-      .stream_microcores = 100'000};
+      .stream_microcores = 100'000 * options.substreams};
+  if (options.substreams != 1)
+    clocked.striping =
+        Striping::of(shots.model(), clocked.shot_length, options.substreams, {}, options.stripe_rounds);
   const JobPlan::Entry unlogged{.entry = {.stop_rules = options.unlogged},
                                 .shot_length = shots.length(),
                                 .unlogged = true,
@@ -56,7 +60,9 @@ Job::Job(Cluster& cluster, const JobOptions& options)
       record_{"job",
               "ada",
               "simulated",
-              {{.tag = 1, .streams = {{"ada", options.streams * options.clocked_points}}}}},
+              {{.tag = 1,
+                .streams = {{"ada", options.streams * options.clocked_points *
+                                        (options.substreams == 1 ? 1 : options.substreams + 1)}}}}},
       planned_(record_, record_.runs[0], [&](RunTag, const JobFile&) { return plan_; }) {
   for (const NamedPlan& named : planned_.streams) {
     StreamPlan plan = named.plan;
@@ -64,8 +70,14 @@ Job::Job(Cluster& cluster, const JobOptions& options)
     Round rounds = plan.rounds_of(plan.most_shots());
     if (options.seconds)
       rounds = std::min(rounds, plan.clock(Time())->due_by(Time() + from_seconds(*options.seconds)));
-    streams_.emplace_back(named.name.name, options.stream).checker.drawn =
-        std::make_shared<DrawnNoise>(plan, rounds);
+    const uint32_t head = planned_.places[streams_.size()].head;
+    Stream& stream = streams_.emplace_back(named.name.name, options.stream);
+    stream.checker.drawn = std::make_shared<DrawnNoise>(plan, rounds);
+    stream.substream = plan.substream;
+    if (plan.is_head())
+      stream.striped =
+          std::make_shared<StripedChecker>(named.name.name, model(), *plan.striping, stream.checker.drawn);
+    if (plan.substream) stream.striped = streams_[head].striped;
   }
   cluster.start_companion = [this](Server& server) {
     auto seat = std::make_shared<JobSeat>(*this, cluster_, server);
@@ -131,13 +143,17 @@ JobFile Job::save_result(ByteView result) {
   const RunResults results = RunResults::from(read_record<JobResult>(text_of(result)));
   const std::string id = content_id(result);
   results_[id].clear();
+  reports_[id] = results.report;
   for (const PlannedRun::Point& point : planned_.points)
     results_[id].push_back(results.tallies.points.contains(point.strong_id)
                                ? results.tallies.points.at(point.strong_id).tally
                                : Tally{});
   // The lead would take a violation that was thrown here for a failure to save.
-  cluster_.world.after({}, [this, id, is_interrupted = results.report.at("interrupted").get<bool>()] {
-    check_counts(results_.at(id), is_interrupted);
+  cluster_.world.after({}, [this, id] {
+    const nlohmann::ordered_json& report = reports_.at(id);
+    require(may_fail || is_sound(report), "the job has {} wrong rounds, and failures {}",
+            report.at("wrong").dump(), report.at("failures").dump());
+    check_counts(results_.at(id), report.at("interrupted").get<bool>());
   });
   for (Stream& stream : streams_) stream.stage = Stream::Stage::kDeleting;
   return {result.size(), {id}};
@@ -152,7 +168,7 @@ void Job::check_result(const JobRun& run) {
 void Job::check_counts(const std::vector<Tally>& counts, bool is_interrupted) {
   require(!is_interrupted || is_cancelled_ || may_fail, "a lead has cut the job short");
   std::vector<Tally> clocked(options_.clocked_points);
-  for (size_t i = 0; i < streams_.size() && !is_interrupted; i++) {
+  for (size_t i = 0; i < planned_.whole_streams && !is_interrupted; i++) {
     DrawnNoise& noise = *streams_[i].checker.drawn;
     clocked.at(planned_.places[i].point) += noise.tally_before(noise.rounds());
   }

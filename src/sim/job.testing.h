@@ -3,6 +3,7 @@
 #include "job/job_plan.h"
 #include "sim/cluster.testing.h"
 #include "sim/ends.testing.h"
+#include "sim/striped_streams.testing.h"
 
 namespace seamgrid::simulator {
 
@@ -18,7 +19,12 @@ struct JobOptions {
   std::optional<double> seconds;  ///< With this, the unlogged points' counts are any true prefix.
   uint32_t split_points = 0;      ///< They come last, and never end by themselves.
   std::optional<uint64_t>
-      clocked_errors;  ///< A `max_errors` for each point with a clock, which it must not meet.
+      clocked_errors;       ///< A `max_errors` for each point with a clock, which it must not meet.
+  bool is_endless = false;  ///< Each stream is one shot, which `seconds` ends.
+  uint32_t substreams = 1;  ///< Of each.
+  Round stripe_rounds = 0;  ///< The least, if not the usual.
+  StripeBug stripe_bug = StripeBug::kNone;
+  double mail_mishaps = 0;  ///< The chance that a striped stream's mail is lost, and that it comes twice.
 };
 
 /// One job, with a `JobSeat` on each node. It requires that the job ends with an undisturbed run's counts.
@@ -43,6 +49,7 @@ class Job {
   JobRun record() const;
   /// By point, the clocked ones first. Only once it has ended with a result.
   const std::vector<Tally>& result() const { return results_.at(record().result.pieces.at(0)); }
+  const nlohmann::ordered_json& report() const { return reports_.at(record().result.pieces.at(0)); }
   std::deque<Stream>& streams() { return streams_; }
   /// Null while the node is down.
   std::shared_ptr<JobSeat> seat(NodeId node) const;
@@ -54,11 +61,13 @@ class Job {
   std::optional<uint32_t> bad_device;  ///< No node can load it.
   /// The first's generator and host can't connect to the second node, though its client can.
   std::set<std::pair<NodeId, NodeId>> closed_ports;
+  std::function<bool(const StripeMail&)> loses_mail;
   /// It fails, which is otherwise a violation.
   bool may_fail = false;
 
   // For seats.
 
+  const JobOptions& options() const { return options_; }
   const PlannedRun& planned() const { return planned_; }
   const Blob& plan() const { return plan_; }
   std::shared_ptr<const SimulatedDevice> device() const {
@@ -88,6 +97,7 @@ class Job {
   std::deque<Stream> streams_;
   std::map<NodeId, std::weak_ptr<JobSeat>> seats_;
   std::map<std::string, std::vector<Tally>> results_;  ///< That leads have saved, by their ids.
+  std::map<std::string, nlohmann::ordered_json> reports_;
   bool is_submitted_ = false;
   bool is_cancelled_ = false;
   bool is_over_ = false;

@@ -1,7 +1,5 @@
 #include "sim/job_streams.testing.h"
 
-#include "job/streams/stagger.h"
-
 namespace seamgrid::simulator {
 namespace {
 
@@ -81,12 +79,14 @@ class CheckedProducer final : public seamgrid::Producer {
 /// Stands in for `ConsumerHandle`.
 class CheckedConsumer final : public seamgrid::Consumer {
  public:
-  CheckedConsumer(Cluster& cluster, ClientCore& core, Stream& stream, const StreamRecord& record, bool waits,
-                  std::function<void()> on_readable)
+  CheckedConsumer(Cluster& cluster, StripeBug stripe_bug, ClientCore& core, Stream& stream,
+                  const StreamRecord& record, bool waits, std::function<void()> on_readable)
       : world_(cluster.world),
         stream_(stream),
         bug_(cluster.options.bug),
+        stripe_bug_(stripe_bug),
         before_(stream.checker.confirmed()),
+        joined_before_(stream.striped ? stream.striped->joined() : 0),
         on_readable_(std::move(on_readable)),
         core_(core, record,
               {.windowing = model().windowing(),
@@ -140,6 +140,7 @@ class CheckedConsumer final : public seamgrid::Consumer {
     if (!status.start) return;
     require(status.undecodable.empty() && !status.ended, "{} has ended: {}", checker.name(),
             status.undecodable);
+    if (stream_.striped) return on_striped_cursor(status.saved);
     if (!next_) {
       next_ = last_batch_ = read_until_ = confirmed_ = *status.start;
       chain_ = checker.chain_at(next_->round);
@@ -153,19 +154,39 @@ class CheckedConsumer final : public seamgrid::Consumer {
     checker.on_cursor_saved(status.saved.progress.position);
   }
 
+  void on_striped_cursor(const roundlog::SavedCursor& saved) {
+    const Position& at = saved.progress.position;
+    require(at >= before_, "{}: its cursor has gone back to round {}", stream_.checker.name(), at.round);
+    stream_.checker.on_cursor_saved(at);
+    stream_.substream ? stream_.striped->on_substream_cursor(*stream_.substream, at)
+                      : stream_.striped->on_head_cursor(saved.state.view(), joined_before_);
+    if (next_) return;
+    next_ = last_batch_ = read_until_ = confirmed_ = at;
+    if (!stream_.substream && joined_before_ != 0) world_.count("joiner resumed from its cursor");
+  }
+
   void on_corrections(CorrectionBatch batch) {
     require(next_.has_value(), "{}: corrections came before the cursor", stream_.checker.name());
-    if (batch.extent.rounds != 0) stream_.note_lag(*next_, batch, world_.now());
-    stream_.checker.on_corrections(*next_, batch, chain_);
+    if (stream_.striped) {
+      stream_.striped->on_corrections(stream_.substream.value(), batch);
+    } else {
+      if (batch.extent.rounds != 0) stream_.note_lag(*next_, batch, world_.now());
+      stream_.checker.on_corrections(*next_, batch, chain_);
+    }
+    constexpr Round kUnluckyRound = 100;
+    const bool is_unlucky = next_->round <= kUnluckyRound && batch.extent.end().round > kUnluckyRound;
     next_ = batch.extent.end();
-    unread_.push_back(std::move(batch));
+    if (is_unlucky && stripe_bug_ == StripeBug::kRepeatsACorrection) unread_.push_back(batch);
+    if (!is_unlucky || stripe_bug_ != StripeBug::kLosesACorrection) unread_.push_back(std::move(batch));
     on_readable_();
   }
 
   World& world_;
   Stream& stream_;
   const Bug bug_;
-  const Position before_;  ///< Confirmed by any consumer before this one was made.
+  const StripeBug stripe_bug_;
+  const Position before_;  ///< Confirmed by any consumer before this one was made, like the next.
+  const Round joined_before_;
   const std::function<void()> on_readable_;
   ConsumerCore core_;
   std::optional<Position> next_;
@@ -185,11 +206,12 @@ CheckedAccess::CheckedAccess(Job& job, Cluster& cluster, ClientCore& core, NodeI
   core.links().view().set_own(generator);
 }
 
-JobStream::Open CheckedAccess::opener(Wanted wanted) {
+HeldStream::Open CheckedAccess::opener(Wanted wanted) {
   struct Opening {
     std::unique_ptr<CheckedConsumer> consumer;
     std::unique_ptr<CheckedProducer> producer;
   };
+  if (!is_bidding) cluster_.world.count("substream read again");
   const Time deadline = cluster_.world.now() + wanted.timeout;
   return [this, wanted = std::move(wanted), deadline, opening = std::make_shared<Opening>()](
              const auto& on_readable, const auto& on_acknowledged) -> std::optional<seamgrid::Client::Ends> {
@@ -198,8 +220,8 @@ JobStream::Open CheckedAccess::opener(Wanted wanted) {
     if (!producer) {
       producer =
           std::make_unique<CheckedProducer>(cluster_.world, core_, stream, wanted.stream, on_acknowledged);
-      consumer = std::make_unique<CheckedConsumer>(cluster_, core_, stream, wanted.stream, wanted.waits,
-                                                   on_readable);
+      consumer = std::make_unique<CheckedConsumer>(cluster_, job_.options().stripe_bug, core_, stream,
+                                                   wanted.stream, wanted.waits, on_readable);
     }
     if (!producer->is_open() || !consumer->is_open()) {
       if (cluster_.world.now() > deadline) throw Unavailable("no majority of its replicas answers");
@@ -223,17 +245,20 @@ bool CheckedAccess::approach(const StreamRecord& stream, double /*load*/) {
 }
 
 WatchedShare::WatchedShare(Job& job, World& world, NodeId generator, std::shared_ptr<const PlannedRun> run,
-                           StreamAccess& access, SharedThreads& threads)
+                           CheckedAccess& access, SharedThreads& threads)
     : RunShare(
           std::move(run), [&job](uint32_t) { return job.device(); }, access, threads),
       job_(job),
       world_(world),
+      access_(access),
       generator_(generator) {}
 
 void WatchedShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
   if (job_.streams()[stream.job_stream].producers != 0)
     world_.count(last_progress ? "job's stream taken over" : "job's stream handed over");
+  access_.is_bidding = true;
   RunShare::bid(stream, last_progress);
+  access_.is_bidding = false;
 }
 
 Share::Look WatchedShare::look() {
@@ -246,10 +271,22 @@ Share::Look WatchedShare::look() {
   return look;
 }
 
+void WatchedShare::on_stripe_mail(NodeId from, StripeMail mail) {
+  const JobOptions& options = job_.options();
+  plant(options.stripe_bug, mail);
+  if ((job_.loses_mail && job_.loses_mail(mail)) || world_.chance(options.mail_mishaps))
+    return world_.count("stripe mail lost");
+  if (world_.chance(options.mail_mishaps)) {
+    world_.count("stripe mail repeated");
+    RunShare::on_stripe_mail(from, mail);
+  }
+  RunShare::on_stripe_mail(from, std::move(mail));
+}
+
 void WatchedShare::start(Time time) {
   if (!std::exchange(job_.has_started, true)) {
     for (uint32_t index = 0; Stream & stream : job_.streams())
-      stream.opened_at = time + stagger_of(index++, job_.streams().size());
+      stream.opened_at = time + job_.planned().stagger(index++);
   }
   RunShare::start(time);
 }

@@ -12,8 +12,10 @@ class CheckedAccess final : public StreamAccess {
   /// `core` must outlive this, and the ends that it opens.
   CheckedAccess(Job& job, Cluster& cluster, ClientCore& core, NodeId generator);
 
-  JobStream::Open opener(Wanted wanted) override;
+  HeldStream::Open opener(Wanted wanted) override;
   bool approach(const StreamRecord& stream, double load) override;
+
+  bool is_bidding = false;  ///< At the word of the generator's `Takeover`.
 
  private:
   Job& job_;
@@ -26,16 +28,18 @@ class CheckedAccess final : public StreamAccess {
 class WatchedShare final : public RunShare {
  public:
   WatchedShare(Job& job, World& world, NodeId generator, std::shared_ptr<const PlannedRun> run,
-               StreamAccess& access, SharedThreads& threads);
+               CheckedAccess& access, SharedThreads& threads);
 
   void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
   Look look() override;
+  void on_stripe_mail(NodeId from, StripeMail mail) override;
   void start(Time time) override;
   void on_progress(const JobProgress& progress) override;
 
  private:
   Job& job_;
   World& world_;
+  CheckedAccess& access_;
   const NodeId generator_;
 };
 

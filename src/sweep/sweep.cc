@@ -177,6 +177,8 @@ void check_sweep(const SweepOptions& options) {
 
 bool run_sweep(const SweepOptions& options) {
   const Workload workload = read_workload(options.workload, options.changes);
+  if (std::ranges::any_of(workload.entries, [](const StreamEntry& entry) { return entry.substreams > 1; }))
+    throw Error("only a job stripes a stream; use `seamgrid submit`, or take `substreams` out");
   options.failures.sample_format();
   OutDirectory out(options.out);
   std::optional<StatusLine> status;  // It must outlast the cluster's threads.

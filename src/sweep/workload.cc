@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/toml_table.h"
 #include "catalog/catalog.h"
+#include "stripes/striping.h"
 #include "sweep/metadata.h"
 #include "sweep/splitting/policy.h"
 
@@ -259,6 +260,14 @@ StreamEntry read_timing(const TomlTable& table, double scale) {
     entry.low_latency = low->flag();
     if (entry.low_latency && !entry.rate) low->fail("needs a `rate`");
   }
+  if (const auto substreams = table.find("substreams")) {
+    if (!substreams->is_text()) {
+      entry.substreams = substreams->integer(1, kMostSubstreams);
+    } else if (strcasecmp(substreams->text().c_str(), "auto") != 0) {
+      substreams->fail(fmt::format(R"(must be "auto", or 1 to {} without quotes)", kMostSubstreams));
+    }
+    if (entry.substreams > 1 && !entry.rate) substreams->fail("needs a `rate`");
+  }
   if (const auto start = table.find("start_s")) entry.start_s = start->number(0, kMaxSweepSeconds);
   if (const auto stop = table.find("stop_s")) {
     entry.stop_s = stop->number(0, kMaxSweepSeconds);
@@ -398,6 +407,7 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "postselected_detectors",
                                          "postselected_observables",
                                          "low_latency",
+                                         "substreams",
                                          "compare_with"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {

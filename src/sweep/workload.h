@@ -82,6 +82,8 @@ struct StreamEntry {
   Postselection postselection;
   bool low_latency = false;        ///< As in `StreamOptions`.
   std::vector<Rule> compare_with;  ///< These decode the same shots too. Sorted, without repeats.
+  /// Each stream is striped over so many. Unset, a job chooses, and a sweep doesn't stripe.
+  std::optional<uint32_t> substreams;
   // A job's plan stores these.
   SG_FIELDS(user, count, source, file_label, stated_rounds, metadata, rule, windows.core, windows.buffer,
             rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall, gaps, estimator,

@@ -50,6 +50,11 @@ std::map<uint32_t, Round> KnownCounts::cursors(RunTag run) const {
   return rounds;
 }
 
+bool KnownCounts::is_done(RunTag run, uint32_t stream) const {
+  return runs_.contains(run) && runs_.at(run).streams.contains(stream) &&
+         runs_.at(run).streams.at(stream).cursor.done;
+}
+
 void KnownCounts::add_changes(const std::map<RunTag, uint64_t>& heard, VisitReply& reply) const {
   // The oldest changes come first, so that one busy run holds up no other.
   std::multimap<uint64_t, RunTag> in_turn;

@@ -20,6 +20,7 @@ class KnownCounts {
   const JobProgress* progress(RunTag run) const;
   /// The rounds of the run's cursors, by index.
   std::map<uint32_t, Round> cursors(RunTag run) const;
+  bool is_done(RunTag run, uint32_t stream) const;
   /// Fills in the reply's `runs` and `has_more`: for each run in `heard`, the changes after that number which
   /// the reply's lead hasn't told itself, as far as they fit.
   void add_changes(const std::map<RunTag, uint64_t>& heard, VisitReply& reply) const;

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "job/lead/policy.h"
-#include "job/streams/stagger.h"
 
 namespace seamgrid {
 namespace {
@@ -78,13 +77,11 @@ std::map<uint32_t, double> LedRun::reach_of_late_points() const {
   std::map<uint32_t, double> reach;
   const Time now = Time() + from_seconds(seconds_.value_or(0));
   for (const auto& [index, stream] : counts_.streams) {
-    if (stream.cursor.done || index >= planned_->streams.size()) continue;
+    if (stream.cursor.done || index >= planned_->whole_streams) continue;
     const StreamPlan& plan = planned_->streams[index].plan;
     const std::vector<StreamSizes>& sizes = planned_->plan.sizes;
     const std::optional<RoundClock> clock = plan.clock(Time());
-    const Round due =
-        clock ? clock->due_by(now - LeadPolicy::kCursorsAge - stagger_of(index, planned_->streams.size()))
-              : 0;
+    const Round due = clock ? clock->due_by(now - LeadPolicy::kCursorsAge - planned_->stagger(index)) : 0;
     if (due <= stream.round ||
         due - stream.round <= (sizes.empty() ? 0 : sizes[planned_->entry_of[index]].window_rounds))
       continue;
@@ -107,6 +104,8 @@ Round LedRun::backlog_by_cursors(size_t fed_streams) const {
   for (uint32_t index = 0; index < planned_->streams.size(); ++index) {
     const auto seen = counts_.streams.find(index);
     const StreamSighting stream = seen != counts_.streams.end() ? seen->second : StreamSighting();
+    unfinished += stream.cursor.done ? 0 : 1;
+    if (index >= planned_->whole_streams) continue;
     const PointProgress& point = counts_.progress.points[planned_->places[index].point];
     Sums& sums = by_point[planned_->places[index].point];
     const StreamPlan& plan = planned_->streams[index].plan;
@@ -115,7 +114,6 @@ Round LedRun::backlog_by_cursors(size_t fed_streams) const {
         std::max(stream.round, stream.cursor.done ? 0 : planned_->rounds_due(index, age, point.errors)));
     sums.read += users(stream.round);
     sums.counted = users(point.shots * plan.shot_length);
-    unfinished += stream.cursor.done ? 0 : 1;
   }
   Round backlog = 0;
   for (const auto& [point, sums] : by_point)

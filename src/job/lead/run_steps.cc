@@ -43,7 +43,10 @@ void RunSteps::step(const JobCatalog& catalog, Time now) {
 }
 
 void RunSteps::on_ended(const LedRun& run) {
-  for (const auto& [index, stream] : run.counts().streams) rounds_[stream.id] = stream.round;
+  const std::vector<uint32_t>& heads = run.planned()->heads;
+  for (const auto& [index, stream] : run.counts().streams) {
+    if (!std::ranges::binary_search(heads, index)) rounds_[stream.id] = stream.round;
+  }
 }
 
 void RunSteps::change(const std::string& job, const AdvanceRun& step) {
@@ -125,15 +128,12 @@ void RunSteps::open(const JobRecord& job, const PlannedRun& planned, const JobCa
 
 void RunSteps::create_streams(const PlannedRun& planned, const RunNeeds& needs) {
   const auto sizes_of = [&](uint32_t stream) { return needs.sizes.at(planned.entry_of.at(stream)); };
-  const auto work_of = [&](uint32_t stream) {
-    return planned.plan.entries.at(planned.entry_of.at(stream)).stream_microcores;
-  };
   // Each goes where there is least work, so the small ones even out what the large ones leave. And nodes load
   // a model once they have a stream of it, so the largest load while the others are created.
   std::vector<uint32_t> order(planned.streams.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](uint32_t stream) {
-    return std::pair(std::bit_width(work_of(stream)), sizes_of(stream).model_bytes);
+    return std::pair(std::bit_width(planned.microcores(stream)), sizes_of(stream).model_bytes);
   });
   std::deque<CatalogChange> changes;
   for (uint32_t first = 0; first < planned.streams.size(); first += LeadPolicy::kStreamsPerChange) {
@@ -143,7 +143,7 @@ void RunSteps::create_streams(const PlannedRun& planned, const RunNeeds& needs) 
       StreamRecord& wanted = creation.streams.emplace_back(planned.wanted_stream(order[i]));
       wanted.reserved_bytes = sizes_of(order[i]).reserved_bytes;
       wanted.model_bytes = sizes_of(order[i]).model_bytes;
-      wanted.expected_microcores = work_of(order[i]);
+      wanted.expected_microcores = planned.microcores(order[i]);
     }
     changes.emplace_back(JobChange{planned.job_id, std::move(creation)});
   }

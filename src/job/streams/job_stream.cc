@@ -5,6 +5,7 @@
 #include "job/policy.h"
 #include "job/streams/error_pacing.h"
 #include "job/streams/resumption.h"
+#include "job/stripes/whole_ends.h"
 
 namespace seamgrid {
 namespace {
@@ -15,61 +16,38 @@ constexpr Round kKeptRounds = 1 << 18;
 }  // namespace
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps, CoreBudget* budget)
-    : name_(std::move(name)),
-      plan_(std::move(plan)),
+                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps, CoreBudget* budget,
+                     SendStripeMessage send)
+    : HeldStream(std::move(name), std::move(plan), origin),
       checkers_point_(std::move(checkers_point)),
-      origin_(origin),
       gap_room_(gaps != nullptr ? &gaps->room : nullptr),
       workers_(workers.of(plan_.entry)),
+      outbox_(plan_.substream ? std::make_unique<Outbox>(*plan_.substream, std::move(send)) : nullptr),
       runner_(
           plan_, workers.of(plan_.entry),
           {budget, gaps != nullptr ? &gaps->workers : nullptr, gaps != nullptr ? &gaps->budget : nullptr}),
       bid_(name_, workers.blocking, [this, open = std::move(open)] { return attempt_bid(open); }) {}
 
-JobStream::Stage JobStream::stage() const {
-  if (const Stage stage = stage_; stage != Stage::kBidding) return stage;
-  const Bid::State state = bid_.state();
-  return state == Bid::State::kWon    ? Stage::kOpened
-         : state == Bid::State::kLost ? Stage::kOver
-                                      : Stage::kBidding;
-}
-
 std::optional<Client::Ends> JobStream::attempt_bid(const Open& open) {
   // The checker would otherwise build this on the thread that ticks all streams.
   if (plan_.entry.gaps)
     checkers_point_->gap_graph.kept(plan_.device->model, plan_.entry.rule, plan_.shot_length, gap_room_);
-  return open([this] { runner_.on_readable(); }, [this](Round end) { runner_.on_acknowledged(end); });
+  const auto on_acknowledged = [this](Round end) {
+    runner_.on_acknowledged(outbox_ ? whole_end(*plan_.striping, *plan_.substream, end) : end);
+  };
+  return open([this] { runner_.on_readable(); }, on_acknowledged);
 }
 
-bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
-                     const std::optional<Leeway>& leeway) try {
-  if (!is_open()) return false;
-  leeway_ = leeway;
-  if (stage() != Stage::kOpened) {
-    step(now);
-    return false;
-  }
-  if (!clock || (origin_.awaits_baton && !baton_)) {
-    bid_.ends().consumer->flush(Duration::zero());  // Only to find out if it has been fenced.
-    return false;
-  }
-  start(now, *clock);
-  return is_open();
-} catch (const Error& error) {
-  log_info("leaving {}: {}", name_, error.what());
-  if (dynamic_cast<const ShotLacksRoom*>(&error) != nullptr) lack_of_room_ = error.what();
-  drop();
-  return false;
-} catch (const std::exception& error) {
-  give_up(error.what());
-  return false;
+bool JobStream::on_stripe_message(NodeId from, StripeMail::Message message) {
+  const auto* const word = std::get_if<JoinerWord>(&message);
+  word != nullptr ? outbox_->on_word(from, *word, workers_.now()) : outbox_->on_end();
+  return outbox_->verdict() != Outbox::Verdict::kGoOn;
 }
 
 void JobStream::start(Time now, const RunClock& clock) {
   runner_.set_clock({.name = name_,
                      .run_start = clock.start,
-                     .kept_rounds = kKeptRounds,
+                     .kept_rounds = kKeptRounds * (outbox_ ? plan_.striping->substreams : 1),
                      .stagger = clock.stagger,
                      .gap_room = gap_room_,
                      .point = checkers_point_},
@@ -81,7 +59,7 @@ void JobStream::start(Time now, const RunClock& clock) {
     return give_up(fmt::format("its cursor is at round {}, and its end at {}", saved.position.round, end));
   is_lost_ = has_lost_its_counts(saved, ends.last);
   if (is_lost_) return drop();
-  StreamFigures figures = resume(saved, clock, now);
+  StreamFigures figures = resume(clock, now);
   if (figures.done) return drop();
   const std::string failure = figures.failure;
   resumed_at_ = figures.checker.deliveries.position.round;
@@ -95,26 +73,48 @@ void JobStream::start(Time now, const RunClock& clock) {
   set_pace(now);
   runner_.start(failure.empty() ? std::move(ends.producer) : nullptr, std::move(ends.consumer));
   stage_ = Stage::kRunning;
-  if (!failure.empty()) finish(failure);
+  if (!failure.empty()) fail(failure);
 }
 
-StreamFigures JobStream::resume(const Cursor& saved, const RunClock& clock, Time now) {
+StreamFigures JobStream::resume(const RunClock& clock, Time now) {
+  const std::optional<StripeLayout> layout = outbox_ ? std::optional(open_substream(clock)) : std::nullopt;
+  const Cursor saved = bid_.ends().consumer->saved();
   const std::optional<Extent>& last = bid_.ends().last;
+  const Position end = last ? last->end() : Position();
   StreamFigures figures;
+  Deliveries& counted = figures.checker.deliveries;
   try {
-    figures = figures_in(plan_, saved, last);
-    if (auto passed = figures_in_baton(baton_.value_or(Blob()), figures, last ? last->end() : Position())) {
-      figures = *std::move(passed);
-      if (!origin_.is_takeover) vacant_since_.reset();
-    }
-    if (!last) return figures;
-    runner_.resume(figures.checker, *last);
-    check_end(plan_, *last, clock, now);
+    figures = figures_in(saved);
+    if (!layout) check_cursor(plan_, saved.position, figures, end);  // A substream's goes by its head's.
+    take_baton(figures, layout ? Position{UINT64_MAX} : end);
+    if (last) check_end(plan_, *last, clock, now);
   } catch (const Error& error) {
     figures.failure = error.what();
-    figures.checker.deliveries.position = saved.position;
+    counted.position = saved.position;
+  }
+  if (layout) {
+    std::optional<Round> passed;
+    if (!vacant_since_) passed = layout->next_round_of(*plan_.substream, counted.position.round);
+    counted.delivered = outbox_->start(*layout, saved.position.round, passed, end.round);
+    counted.position = plan_.position_of(counted.delivered);
+  }
+  try {
+    runner_.resume(figures.checker, last.value_or(Extent{.shot_length = plan_.shot_length}));
+  } catch (const Error& error) {
+    figures.failure = error.what();
   }
   return figures;
+}
+
+StripeLayout JobStream::open_substream(const RunClock& clock) {
+  const StripeLayout layout{*plan_.striping, BatchSchedule(plan_, clock.start, clock.stop).planned_end()};
+  bid_.ends() =
+      whole_ends(std::move(bid_.ends()), layout, *plan_.substream, [this] { return outbox_->needed_from(); });
+  runner_.reader().pass_findings_to([this](const Findings& findings, bool has_more) {
+    checker().skip_to(outbox_->add(findings));
+    if (!has_more) outbox_->flush();
+  });
+  return layout;
 }
 
 bool JobStream::may_judge(const CorrectionBatch& batch) {
@@ -132,6 +132,7 @@ void JobStream::step(Time now) {
   if (is_saved) all_saved_at_ = now;
   if (stage_ == Stage::kSavingLast) return is_saved ? drop() : void();
   runner_.look(now);
+  if (outbox_ && !heed_joiner(is_saved)) return;
   if (std::string trouble = check_feeding(); !trouble.empty()) return give_up(std::move(trouble));
   const Offers& offers = runner_.offers();
   if (!plan_.entry.rate && clock_->keep_time(now, offers.acknowledged, runner_.deliveries().position.round,
@@ -142,7 +143,7 @@ void JobStream::step(Time now) {
   try {
     runner_.check_reading();
   } catch (const Error& error) {  // The cluster's word. Any other exception is this machine's own trouble.
-    return finish(error.what());
+    return fail(error.what());
   }
 
   // A producer that is held waits for the errors of all that it has sent.
@@ -153,8 +154,28 @@ void JobStream::step(Time now) {
       clock_->own_time(now) < clock_->stop() && !offers.finished && clock_->consumer_stalls(now), to_read);
   runner_.step(now);
   if (plan_.entry.rate && is_saved) save_figures_if_stuck(now);
-  if (runner_.stage() == StreamRunner::Stage::kDrained && checker().end_comparisons()) return finish("");
+  if (!outbox_ && runner_.stage() == StreamRunner::Stage::kDrained && checker().end_comparisons())
+    return finish("");
   if (is_feeding() && release_ && release_->try_to_stop(now)) stage_ = Stage::kStopped;
+}
+
+bool JobStream::heed_joiner(bool is_saved) {
+  using enum Outbox::Verdict;
+  outbox_->on_acknowledged(runner_.acknowledged());
+  const Outbox::Verdict verdict = outbox_->verdict();
+  if (verdict == kFinish && checker().end_comparisons()) {
+    note(workers_.now());
+    finish("");
+  } else if (verdict == kReadAgain || verdict == kStartOver) {
+    is_lost_ = verdict == kStartOver;
+    reads_again_ = verdict == kReadAgain;
+    if (reads_again_) own_baton_ = spare_baton();
+    drop();
+  } else if (const Round needed = outbox_->needed_from();
+             is_saved && std::exchange(trimmed_to_, needed) != needed) {
+    runner_.reader().confirm_if_sound();
+  }
+  return stage_ == Stage::kRunning;
 }
 
 std::string JobStream::check_feeding() {
@@ -208,8 +229,7 @@ Blob JobStream::spare_baton() try {
 
 Spell JobStream::spell(Time now) const {
   const Stage stage = this->stage();
-  if (stage == Stage::kBidding) return {.waited = now - bid_.made_at()};
-  if (stage == Stage::kOpened) return {Spell::Stage::kHolding};
+  if (stage <= Stage::kOpened) return spell_before_start(now);
   const Offers& offers = runner_.offers();
   const Duration behind = now - std::min(offers.owed_from, now);
   Spell spell{.stage = stage == Stage::kStopped ? Spell::Stage::kStopped : Spell::Stage::kHolding,
@@ -222,7 +242,7 @@ Spell JobStream::spell(Time now) const {
 
 Time JobStream::rests_until(Time now, Duration longest_rest) const {
   const bool is_calm = is_feeding() && plan_.entry.rate && !plan_.entry.consumer_stall && !leeway_ &&
-                       !release_ && !runner_.offers().finished &&
+                       !outbox_ && !release_ && !runner_.offers().finished &&
                        spell(now).waited < TakeoverPolicy::kPromptCommit &&
                        runner_.offers().last_ack_delay < TakeoverPolicy::kPromptCommit;
   return is_calm ? std::clamp(statistics_->next_look(), now, now + longest_rest) : now;
@@ -233,10 +253,11 @@ bool JobStream::is_moving() const {
   return stage_ == Stage::kStopped || (is_feeding() && release_);
 }
 
-void JobStream::give_up(std::string trouble) {
-  drop();
-  trouble_ = std::move(trouble);
-  log_warning("leaving {} to another generator: {}", name_, trouble_);
+void JobStream::fail(std::string failure) {
+  if (!outbox_) return finish(std::move(failure));
+  runner_.feeder().abandon();
+  outbox_->fail(std::move(failure));
+  stage_ = Stage::kAwaitingJoiner;
 }
 
 void JobStream::finish(std::string failure) {

@@ -9,29 +9,19 @@ bool has_lost_its_counts(const Cursor& saved, const std::optional<Extent>& last)
   if (saved.state.empty()) return saved.position != Position();
   if (!last || last->rounds != 0 || !last->sealed || saved.position != last->end()) return false;
   // A producer's seal ends a shot, and moves no cursor.
-  return last->first.round_in_shot == 0 ||
-         StreamFigures::in(unpack<JobCursor>(saved.state)).checker.deliveries.position != saved.position;
+  return last->first.round_in_shot == 0 || figures_in(saved).checker.deliveries.position != saved.position;
 } catch (const Error&) {
   return false;  // `figures_in` says what is wrong.
 }
 
-StreamFigures figures_in(const StreamPlan& plan, const Cursor& saved, const std::optional<Extent>& last) {
-  StreamFigures figures;
-  if (!saved.state.empty()) figures = StreamFigures::in(unpack<JobCursor>(saved.state));
-  const Position& at = saved.position;
-  if (figures.checker.deliveries.position != at ||
-      (at != (last ? last->end() : Position()) && at != plan.position_of(at.round)))
-    throw Error("someone else has moved its cursor");
-  return figures;
+StreamFigures figures_in(const Cursor& saved) {
+  return saved.state.empty() ? StreamFigures() : StreamFigures::in(unpack<JobCursor>(saved.state));
 }
 
-std::optional<StreamFigures> figures_in_baton(const Blob& baton, const StreamFigures& saved,
-                                              const Position& end) {
-  if (baton.size() == 0 || saved.done) return std::nullopt;
-  StreamFigures passed = StreamFigures::in(unpack<JobCursor>(baton.view()));
-  const Position at = passed.checker.deliveries.position;
-  if (at < saved.checker.deliveries.position || at > end) return std::nullopt;
-  return passed;
+void check_cursor(const StreamPlan& plan, const Position& at, const StreamFigures& figures,
+                  const Position& end) {
+  if (figures.checker.deliveries.position != at || (at != end && at != plan.position_of(at.round)))
+    throw Error("someone else has moved its cursor");
 }
 
 void check_end(const StreamPlan& plan, const Extent& last, const RunClock& clock, Time now) {

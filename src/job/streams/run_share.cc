@@ -3,7 +3,8 @@
 #include "base/log.h"
 #include "job/placement/takeover_policy.h"
 #include "job/policy.h"
-#include "job/streams/stagger.h"
+#include "job/streams/job_stream.h"
+#include "job/stripes/joiner.h"
 
 namespace seamgrid {
 namespace {
@@ -17,7 +18,10 @@ constexpr Duration kLongestRest = std::chrono::milliseconds(500);
 double client_load(const StreamPlan& plan, const StreamRecord& stream) {
   constexpr double kWithoutAClock = 0.1;
   if (!plan.entry.rate) return kWithoutAClock;
-  return BatchSchedule(plan, Time(), std::nullopt).client_load(stream.replicas.size(), /*has_tls=*/true);
+  if (plan.is_head()) return 0;
+  const double share = plan.substream ? JobPolicy::kWorkOfStriping / plan.striping->substreams : 1;
+  return share *
+         BatchSchedule(plan, Time(), std::nullopt).client_load(stream.replicas.size(), /*has_tls=*/true);
 }
 
 }  // namespace
@@ -131,10 +135,10 @@ void RunShare::serve(NodeId generator, std::function<void()> on_news) {
 }
 
 StreamPlan RunShare::plan_of(uint32_t index) const {
-  const auto [point, device] = run_->places.at(index);
+  const PlannedRun::StreamPlace& place = run_->places.at(index);
   StreamPlan plan = run_->streams[index].plan;
-  plan.device = devices_(device);
-  plan.point = errors_[point];
+  plan.device = devices_(place.device);
+  plan.point = errors_[place.point];
   plan.resumable = true;
   return plan;
 }
@@ -167,33 +171,80 @@ void RunShare::approach(const StreamRecord& stream, double load, Time until) {
 }
 
 void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
-  const uint32_t index = stream.job_stream;
-  StreamPlan plan = plan_of(index);
   const std::lock_guard lock(mutex_);
+  add_stream(stream, last_progress);
+}
+
+void RunShare::add_stream(const StreamRecord& stream, std::optional<Time> last_progress) {
+  const uint32_t index = stream.job_stream;
+  const StreamPlan plan = plan_of(index);
   SG_CHECK(!streams_.contains(index));
   const Duration timeout = bid_timeouts_[index] = TakeoverPolicy::kBidTimeout.after(bid_timeouts_[index]);
   std::optional<Blob> baton;
   if (auto passed = std::exchange(passed_, std::nullopt); passed && passed->first == index && last_progress)
     baton = std::move(passed->second);
-  JobStream::Origin origin{.generator = generator_,
-                           .awaits_baton = !last_progress || baton,
-                           .is_takeover = last_progress.has_value()};
+  HeldStream::Origin origin{.generator = generator_,
+                            .awaits_baton = !last_progress || baton,
+                            .is_takeover = last_progress.has_value()};
   if (clock_) origin.vacant_since = std::max(last_progress.value_or(ticker_.now()), clock_->start);
-  const StreamAccess::Wanted wanted{
-      stream, {plan.device, &plan.device->model}, timeout, origin.awaits_baton, client_load(plan, stream)};
+  const StreamAccess::Wanted wanted{stream,
+                                    {plan.device, &plan.device->model},
+                                    timeout,
+                                    origin.awaits_baton || plan.striping,
+                                    client_load(plan, stream)};
   const auto open = [this, opener = access_.opener(wanted)](const auto&... handlers) {
     if (is_ending_) throw Error("its run has ended");
     return opener(handlers...);
   };
   const std::string& user = run_->streams[index].name.user;
-  streams_[index] =
-      std::make_shared<Held>(stream.name, std::move(plan), checkers_points_[run_->places[index].point],
-                             origin, open, workers_, gap_workers_.at(user).get(), budgets_.at(user));
-  streams_[index]->id = stream.id;
+  const PlannedRun::StreamPlace& place = run_->places[index];
+  const auto send = [send = send_stripe_mail_, run = run_->tag, head = place.head](
+                        std::optional<NodeId> to, StripeMail::Message message) {
+    send(to, {run, head, std::move(message)});
+  };
+  std::unique_ptr<HeldStream> made;
+  if (plan.is_head()) {
+    made = std::make_unique<Joiner>(stream.name, plan, checkers_points_[place.point], origin, open, workers_,
+                                    send);
+  } else {
+    made = std::make_unique<JobStream>(stream.name, plan, checkers_points_[place.point], origin, open,
+                                       workers_, gap_workers_.at(user).get(), budgets_.at(user), send);
+  }
+  if (const auto word = heads_words_.find(place.head); plan.substream && word != heads_words_.end())
+    made->on_stripe_message(word->second.first, word->second.second);
+  streams_[index] = std::make_shared<Held>(std::move(made), stream);
   streams_[index]->baton = std::move(baton);
   set_leeways(ticker_.now());
   spells_[index] = {};
   set_moving(index);
+}
+
+void RunShare::send_stripe_mail_by(SendStripeMail send) {
+  const std::lock_guard lock(mutex_);
+  send_stripe_mail_ = std::move(send);
+}
+
+void RunShare::on_stripe_mail(NodeId from, StripeMail mail) {
+  if (!std::ranges::binary_search(run_->heads, mail.head)) throw Error("stream {} isn't striped", mail.head);
+  uint32_t first = mail.head;
+  uint32_t count = 1;
+  std::unique_lock lock(mutex_);
+  if (!std::holds_alternative<SubstreamNews>(mail.message)) {
+    first = run_->places[mail.head].first_substream;
+    count = run_->streams[mail.head].plan.striping->substreams;
+    if (const auto* word = std::get_if<JoinerWord>(&mail.message); word && word->wanted.size() != count)
+      throw Error("a joiner's word has other substreams than the plan");
+    heads_words_[mail.head] = {from, mail.message};
+  }
+  std::vector<std::shared_ptr<Held>> readers;
+  for (auto at = streams_.lower_bound(first); at != streams_.end() && at->first < first + count; ++at)
+    readers.push_back(at->second);
+  lock.unlock();
+  for (const auto& held : readers) {
+    if (!held->stream.on_stripe_message(from, mail.message)) continue;
+    const std::lock_guard again(mutex_);
+    if (streams_.contains(held->record.job_stream)) set_moving(held->record.job_stream);
+  }
 }
 
 void RunShare::pass(uint32_t stream, Blob baton) {
@@ -223,6 +274,7 @@ Share::Look RunShare::look() {
 
 double RunShare::least_age(uint32_t stream, Round cursor) const {
   const StreamPlan& plan = run_->streams.at(stream).plan;
+  if (plan.substream) return 0;
   const std::optional<RoundClock> clock = plan.clock(Time());
   // A stream that stops may finish its shot ahead of its clock.
   const Round margin = plan.shot_length == kEndless ? 2 : plan.shot_length + 1;
@@ -292,12 +344,11 @@ void RunShare::hurry() {
 
 void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   const std::lock_guard tending(held->tending);
-  JobStream& stream = held->stream;
+  HeldStream& stream = held->stream;
   std::unique_lock lock(mutex_);
   if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
   std::optional<RunClock> clock = clock_;
-  if (clock && run_->streams[index].plan.entry.rate)
-    clock = clock->staggered(stagger_of(index, run_->streams.size()));
+  if (clock && run_->streams[index].plan.entry.rate) clock = clock->staggered(run_->stagger(index));
   const auto [leeway, is_released, is_leaving] =
       std::tuple(held->leeway, std::exchange(held->is_released, false), held->is_leaving);
   if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
@@ -344,8 +395,8 @@ Blob RunShare::spare_baton(Held& held, size_t streams, Time now) {
 }
 
 void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
-  const JobStream& stream = held->stream;
-  if (stream.own_baton()) {
+  const HeldStream& stream = held->stream;
+  if (stream.own_baton() && !stream.reads_again()) {
     untold_.batons[index] = *stream.own_baton();
     on_news_();
   }
@@ -358,7 +409,7 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   if (!stream.lack_of_room().empty())
     lacks_of_room_[run_->streams[index].name.user] = {ticker_.now(), stream.lack_of_room()};
   if (stream.is_lost()) {
-    lost_.insert(held->id);
+    lost_.insert(held->record.id);
     troubles_[index] = {.until = ticker_.now() + JobPolicy::kLeaveAfterTrouble.first};
   }
   streams_.erase(index);
@@ -367,6 +418,11 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   moving_.erase(index);
   if (!stream.has_started()) return;
   bid_timeouts_.erase(index);
+  if (stream.reads_again()) {
+    log_info("reading {} again, for its joiner", held->record.name);
+    passed_.emplace(index, *stream.own_baton());
+    add_stream(held->record, ticker_.now());
+  }
   chores_.post([this, held] {
     const std::lock_guard tending(held->tending);
     held->stream.drop();

@@ -2,6 +2,7 @@
 
 #include "job/job_plan.h"
 #include "job/policy.h"
+#include "job/streams/held_stream.h"
 #include "job/streams/share.h"
 #include "job/streams/shared_threads.h"
 #include "job/streams/stream_access.h"
@@ -28,6 +29,8 @@ class RunShare : public Share {
   void release(uint32_t stream) override;
   Look look() override;
 
+  void send_stripe_mail_by(SendStripeMail send) override;
+  void on_stripe_mail(NodeId from, StripeMail mail) override;
   void start(Time time) override;
   void let_go() override;
   void on_progress(const JobProgress& progress) override;
@@ -50,15 +53,15 @@ class RunShare : public Share {
   };
 
   struct Held {
-    template <class... Args>
-    explicit Held(Args&&... args) : stream(std::forward<Args>(args)...) {}
+    Held(std::unique_ptr<HeldStream> made, StreamRecord of) : owner(std::move(made)), record(std::move(of)) {}
 
+    const std::unique_ptr<HeldStream> owner;
+    const StreamRecord record;
     std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
-    JobStream stream;
+    HeldStream& stream = *owner;
     Time spared_at;  ///< `tending` guards it too, like the next.
     Round spared_round = 0;
     // The share's lock guards these.
-    StreamId id = 0;
     Round backlog = 0;
     std::optional<Leeway> leeway;
     std::optional<Blob> baton;  ///< For `stream`, like the next two.
@@ -76,6 +79,7 @@ class RunShare : public Share {
   /// Empty unless one is due. `streams` is how many it has.
   static Blob spare_baton(Held& held, size_t streams, Time now);
   // These need the lock.
+  void add_stream(const StreamRecord& stream, std::optional<Time> last_progress);
   void set_moving(uint32_t index);
   /// Of the streams whose points have a `max_errors` to meet.
   void set_leeways(Time now);
@@ -117,6 +121,9 @@ class RunShare : public Share {
   std::map<std::string, std::pair<Time, std::string>> lacks_of_room_;  ///< Each user's last.
   std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.
   Look untold_;                                      ///< Only what is told once.
+  SendStripeMail send_stripe_mail_;
+  /// By head, the last word or the end that was told, and by whom. A substream that comes here starts by it.
+  std::map<uint32_t, std::pair<NodeId, StripeMail::Message>> heads_words_;
   bool is_hurrying_ = false;
 
   std::optional<ReferenceSampler> sampler_;  ///< None on a loop, since it goes by CPU time.

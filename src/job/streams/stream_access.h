@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/streams/job_stream.h"
+#include "job/streams/held_stream.h"
 
 namespace seamgrid {
 
@@ -20,7 +20,7 @@ class StreamAccess {
   virtual ~StreamAccess() = default;
 
   /// Gives the attempts of one bid.
-  virtual JobStream::Open opener(Wanted wanted) = 0;
+  virtual HeldStream::Open opener(Wanted wanted) = 0;
   /// As `Client::approach`.
   virtual bool approach(const StreamRecord& stream, double load) = 0;
 };

@@ -84,7 +84,7 @@ void StreamTimeline::double_interval() {
   interval_s *= 2;
 }
 
-Cursor StreamFigures::cursor() const {
+Cursor StreamFigures::cursor(bool is_head) const {
   Stored stored{
       .failure = failure.substr(0, kLongestFailure),
       .checker = checker,
@@ -96,6 +96,7 @@ Cursor StreamFigures::cursor() const {
   const Blob tally(pack(std::exchange(stored.checker.deliveries.tally, {})));
   std::ranges::transform(counts_of(*this), stored.counts.begin(), [](const auto* count) { return *count; });
   std::ranges::transform(seconds_of(*this), stored.seconds.begin(), [](const auto* time) { return *time; });
+  const auto joined = is_head ? std::optional(checker.deliveries.position.round) : std::nullopt;
   for (double slack = kFinestSlack; slack < 4; slack *= 2) {
     std::ranges::transform(histograms_of(*this), stored.histograms.begin(), [&](const Histogram* histogram) {
       return histogram->summary(histogram == &lag ? slack : 3 * slack);
@@ -105,7 +106,7 @@ Cursor StreamFigures::cursor() const {
     for (const size_t spells : {LateRounds::kMostSpells, size_t{32}, slack > 1 ? size_t{1} : size_t{8}}) {
       kept.coarsen(spells);
       stored.late = kept.spells();
-      Bytes state = pack(JobCursor{done, tally, Blob(pack(stored))});
+      Bytes state = pack(JobCursor{done, tally, Blob(pack(stored)), joined});
       if (state.size() <= kMaxCursorState) return {checker.deliveries.position, std::move(state)};
     }
   }

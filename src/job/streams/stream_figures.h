@@ -60,7 +60,7 @@ struct StreamFigures {
   Round refused_after_moves = 0;
 
   /// The histograms and late rounds are as fine as fits. Throws `Error` if the rest doesn't.
-  Cursor cursor() const;
+  Cursor cursor(bool is_head = false) const;
   /// An empty one gives the start of a stream, and one with only a tally gives just that. Throws `Error` if
   /// it is malformed.
   static StreamFigures in(const JobCursor& cursor);

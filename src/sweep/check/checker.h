@@ -85,6 +85,9 @@ class Checker {
   void find_gaps(const Findings& findings);
   /// The rest. Findings must come in the order that their batches did.
   void accept(const Findings& findings);
+  /// In place of `accept`, for a substream, whose findings the joiner accepts. Its next correction starts at
+  /// that round.
+  void skip_to(Round round);
   /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
   /// that waits comes from the first batch to arrive after the last call. The comparison is dropped if
   /// `gives_up` comes to say so.

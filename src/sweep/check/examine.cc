@@ -99,4 +99,13 @@ Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionB
   return findings;
 }
 
+void date_segment(const Segment& segment, const RoundClock& clock, Findings& findings) {
+  const LedgerPage page{
+      .first = findings.extent.first, .made = {{UINT64_MAX, findings.arrived}}, .clock = &clock};
+  sample_ages(page, findings);
+  if (segment.window.end > segment.begin)
+    findings.segments.push_back(
+        {segment, 0, findings.arrived - page.due(segment.window.end - segment.begin - 1)});
+}
+
 }  // namespace seamgrid

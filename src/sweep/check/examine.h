@@ -35,4 +35,7 @@ struct Findings {
 Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionBatch& batch, Time arrived,
                  RoundLists& edges);
 
+/// Gives the findings of one segment their ages and their lag, by when they `arrived` and the stream's clock.
+void date_segment(const Segment& segment, const RoundClock& clock, Findings& findings);
+
 }  // namespace seamgrid

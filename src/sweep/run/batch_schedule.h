@@ -13,6 +13,9 @@ namespace seamgrid {
 /// No correction can be made before the last round of a window, so batches end there and go at once, with the
 /// earlier parts of a large window ahead of them. Only windows too small to pay for a message wait for the
 /// next ones, and those of a stream that lags.
+///
+/// A substream's schedule has only the lead-ins and own rounds of its stripes, with the whole stream's
+/// numbers.
 class BatchSchedule {
  public:
   /// How long a small window may wait for others.
@@ -53,11 +56,15 @@ class BatchSchedule {
   double batch_rate() const;
   /// About the share of a client's loop that those take.
   double client_load(size_t replicas, bool has_tls) const;
+  /// Of the whole of a striped stream, which no count of errors moves.
+  Round planned_end() const { return end_; }
   bool finished() const { return next_ >= end_; }
 
  private:
   /// Ends the stream where the stops that are known ahead say.
   void plan_end();
+  /// Passes over the rounds that only other substreams are sent.
+  void skip_other_stripes();
   Round window_end_after(Round round) const;
   Duration linger() const;
   // Of a window.

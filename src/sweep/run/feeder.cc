@@ -209,7 +209,7 @@ void Feeder::offer_made() try {
       });
       break;
     }
-    offers_.taken += extent.rounds;
+    offers_.taken = extent.first.round + extent.rounds;
     offers_.bytes += made->batch.defects.size();
     offers_.defects += made->defects;
     ++offers_.batches;

@@ -100,7 +100,11 @@ void Reader::read() try {
     if (!std::exchange(finds_gaps_, true)) gap_workers_->post([this] { accept_with_gaps(); });
     return;
   }
-  for (; findings_.front() != nullptr; findings_.pop()) accept(*findings_.front());
+  while (findings_.front() != nullptr) {
+    const Findings findings = std::move(*findings_.front());
+    findings_.pop();
+    take_ ? take_(findings, findings_.front() != nullptr) : accept(findings);
+  }
   confirm_locked(arrivals.back().time);
 } catch (const std::exception& error) {
   on_error_(error);

@@ -7,6 +7,7 @@
 
 #include "noise/simulated_device.h"
 #include "rounds/batch.h"
+#include "stripes/striping.h"
 #include "sweep/check/shot_gaps.h"
 #include "sweep/run/round_clock.h"
 #include "sweep/run/users_rounds.h"
@@ -30,6 +31,11 @@ struct StreamPlan {
   bool resumable = false;  ///< It goes on in mid-shot after any pause, so the nodes seal none.
   /// Those of the point's other entries, each with this stream's share. It goes on while any wants more.
   std::vector<StopRules> other_rules;
+  /// Set in a job's striped stream, for its head and for each substream. All else is the whole stream's.
+  std::optional<Striping> striping;
+  std::optional<uint32_t> substream;
+
+  bool is_head() const { return striping && !substream; }
 
   /// How many shots it may start in all, by the errors that its point has now.
   uint64_t most_shots() const { return most_shots(point->errors); }
