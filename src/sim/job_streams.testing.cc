@@ -123,6 +123,8 @@ class CheckedConsumer final : public seamgrid::Consumer {
   void confirm(Cursor cursor) override {
     check_alive(core_);
     SG_CHECK(confirmed_ <= cursor.position && cursor.position <= read_until_);
+    // Or a cursor that happened to be saved just before the hand-over would leave nothing to read again.
+    if (stream_.options.bug == MoveBug::kReadsAgainWhatABatonCounts) return;
     const bool lags = bug_ == Bug::kSavesACountAheadOfItsCursor && !unpack<JobCursor>(cursor.state).done;
     confirmed_ = lags ? std::clamp(last_batch_, confirmed_, cursor.position) : cursor.position;
     confirms_++;
