@@ -695,6 +695,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A stream that was opened while two copies started waited for the third node](bugs/recovery/bug-a_stream_opens_just_after_most_nodes_were_restored.md)
 - [A stream stalled for good after `recover`](bugs/recovery/bug-a_stream_serves_after_recover_with_an_old_file.md)
 - [A stream that `recover` brought back stayed on the old machines](bugs/recovery/bug-a_stream_that_recover_brings_back_outlasts_any_minority.md)
+- [A striped stream skipped shots after a fork](bugs/recovery/bug-a_striped_stream_skips_shots_after_a_fork.md)
 - [A wiped cell served its streams as empty](bugs/recovery/bug-a_wiped_cell_is_no_empty_stream.md)
 - [A node that had just started called a valid certificate unknown](bugs/recovery/bug-a_wiped_node_calls_no_valid_certificate_unknown.md)
 - [Transfers that made progress were timed out](bugs/recovery/bug-a_wiped_node_fetches_many_models.md)

@@ -19,8 +19,8 @@ BUGS = {
     ),
     "adds a set unconditionally": (
         PRODUCER,
-        "  const bool is_own = last->producer == token_;",
-        "  const bool is_own = last->producer == token_;"
+        "  const bool is_own = last->set_id == added_id_;",
+        "  const bool is_own = last->set_id == added_id_;"
         " if (!is_own && set_ && !last->is_end && sent_until_.round_in_shot == 0)"
         " return set_ = last, add_set(sent_until_);",
     ),

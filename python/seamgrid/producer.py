@@ -97,6 +97,7 @@ class Producer(SavedOnLeaving):
 
         If that shot is under way, the rounds that the stream has are skipped. The nodes never seal these
         shots. So a restarted producer can always resume with `append_shots(shots[producer.position.shot :])`.
+        A striped stream differs: a long shot that was under way is then sealed, and the next one follows.
         """
         rows = as_bytes(shots, dimensions=2)
         if isinstance(self.model, PaddedModel):

@@ -23,11 +23,13 @@ struct SubstreamPlace {
   uint64_t head_token = 0;
   uint64_t set = 0;  ///< Sets count from 0, with no gaps.
   uint32_t index = 0;
-  uint64_t producer = 0;  ///< A random number of the producer that added the set.
+  uint64_t set_id = 0;  ///< Random, since two histories of the catalog may each have a set of one number.
+  /// The id of the set that has the round before this one's start, or 0.
+  uint64_t follows = 0;
   /// The set is this one record, and takes no rounds. It says that the stream was closed at its start.
   bool is_end = false;
   Striping striping;
-  SG_FIELDS(head_name, head_token, set, index, producer, is_end, striping)
+  SG_FIELDS(head_name, head_token, set, index, set_id, follows, is_end, striping)
   bool operator==(const SubstreamPlace&) const = default;
 };
 

@@ -20,9 +20,8 @@ const StreamRecord* head_of(const IndexedCatalog& catalog, const StreamRecord& s
 
 bool is_whole(const StripeSet& set) {
   const SubstreamPlace& first = set.front().place.value();
-  return std::ranges::count(set, first.producer, [](const StreamRecord& each) {
-           return each.place->producer;
-         }) == size_of_set(first);
+  return std::ranges::count(set, first.set_id, [](const StreamRecord& each) { return each.place->set_id; }) ==
+         size_of_set(first);
 }
 
 std::string substream_name(const SubstreamPlace& place) {

@@ -17,6 +17,10 @@ using StripeSet = std::vector<StreamRecord>;
 inline uint32_t size_of_set(const SubstreamPlace& place) {
   return place.is_end ? 1 : place.striping.substreams;
 }
+/// The id of the set that has the round before `at`, which lies in this set or at its end.
+inline uint64_t set_before(const SubstreamPlace& place, const Position& at) {
+  return at == place.striping.start ? place.follows : place.set_id;
+}
 /// Only `recover` can leave a set that lacks records, or has some of another history's.
 bool is_whole(const StripeSet& set);
 

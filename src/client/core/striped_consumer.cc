@@ -18,7 +18,8 @@ constexpr std::string_view kFenced = "a newer consumer has opened it";
 struct HeadState {
   Position position;
   Blob state;
-  SG_FIELDS(position, state)
+  uint64_t set_before = 0;
+  SG_FIELDS(position, state, set_before)
 };
 
 const SubstreamPlace& place_of(const StripeSet& set) { return set.front().place.value(); }
@@ -27,8 +28,8 @@ const SubstreamPlace& place_of(const StripeSet& set) { return set.front().place.
 
 roundlog::SavedCursor cursor_in_head(const roundlog::SavedCursor& of_head) {
   if (of_head.state.size() == 0) return of_head;
-  const auto [position, state] = unpack<HeadState>(of_head.state.view());
-  return {{position}, state, of_head.is_bare};
+  const auto head = unpack<HeadState>(of_head.state.view());
+  return {{head.position}, head.state, of_head.is_bare};
 }
 
 StripedConsumer::StripedConsumer(ClientCore& core, StreamRecord head, std::shared_ptr<const Model> model,
@@ -50,7 +51,13 @@ void StripedConsumer::make_room(int64_t cost) {
 
 void StripedConsumer::confirm(const roundlog::SavedCursor& cursor) {
   ++confirms_;
-  save_in_head({{}, Blob(pack(HeadState{cursor.progress.position, cursor.state})), cursor.is_bare});
+  const Position& at = cursor.progress.position;
+  save_in_head({{}, Blob(pack(HeadState{at, cursor.state, read_set_before(at)})), cursor.is_bare});
+}
+
+uint64_t StripedConsumer::read_set_before(const Position& at) const {
+  const auto later = read_sets_.upper_bound(at);
+  return later == read_sets_.begin() ? set_before_start_ : set_before(std::prev(later)->second, at);
 }
 
 void StripedConsumer::save_in_head(const roundlog::SavedCursor& cursor) {
@@ -84,6 +91,8 @@ void StripedConsumer::follow_head() try {
   if (!status_.start) {
     status_.start = position_ = status_.saved.progress.position;
     last_cursor_ = head.saved;
+    if (head.saved.state.size() != 0)
+      set_before_start_ = unpack<HeadState>(head.saved.state.view()).set_before;
   }
   for (; saves_ - saving_.size() < head.confirmed; saving_.pop_front()) status_.confirmed = saving_.front();
 } catch (const Error& error) {
@@ -118,14 +127,18 @@ void StripedConsumer::on_found(const wire::Response& answer) {
                     position_.round));
   }
   const SubstreamPlace& place = place_of(later[-1]);
-  const bool is_same = set_ && set_->set == place.set;
-  if (is_same ? later != sets_.end() && !merger_
-              : (set_ || place.is_end) && place.striping.start != position_) {
-    return fail(fmt::format("its substreams end at round {}, but their producer went on from another",
-                            position_.round));
+  const bool is_same = set_ && set_->set_id == place.set_id;
+  if (set_before(place, position_) != read_set_before(position_) ||
+      (is_same && later != sets_.end() && !merger_)) {
+    return fail(
+        fmt::format("what it holds from round {} on doesn't follow the rounds before, as when `recover` has "
+                    "joined two histories of it",
+                    position_.round));
   }
   if (is_same) return;
-  set_ = place;
+  set_ = read_sets_[place.striping.start] = place;
+  while (read_sets_.size() > 1 && std::next(read_sets_.begin())->first <= status_.saved.progress.position)
+    read_sets_.erase(read_sets_.begin());
   substreams_.clear();
   merger_.reset();
   find_wait_ = {};

@@ -48,6 +48,8 @@ class StripedConsumer {
   void wake() { timer_->set(core_.loop().now()); }
   void step();
   void follow_head();
+  /// See `set_before`, for a position from the saved cursor up to the last correction.
+  uint64_t read_set_before(const Position& at) const;
   void save_in_head(const roundlog::SavedCursor& cursor);
   void find();
   void on_found(const wire::Response& answer);
@@ -70,6 +72,9 @@ class StripedConsumer {
   uint64_t confirms_ = 0;
   std::deque<StripeSet> sets_;  ///< As last found, less those that it has deleted since.
   std::optional<SubstreamPlace> set_;
+  /// By their starts: that set, and the earlier ones in which a cursor may yet lie.
+  std::map<Position, SubstreamPlace> read_sets_;
+  uint64_t set_before_start_ = 0;  ///< As the cursor that it found has it.
   std::vector<Substream> substreams_;
   std::optional<StripeMerger> merger_;  ///< Unset once the set is over.
   Position position_;                   ///< After the last correction.

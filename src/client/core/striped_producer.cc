@@ -81,7 +81,7 @@ void StripedProducer::on_found(const wire::Response& answer) {
     if (!obstacle_.empty()) return fail(obstacle_);
     return add_set(sent_until_);
   }
-  const bool is_own = last->producer == token_;
+  const bool is_own = last->set_id == added_id_;
   // Only one that has yet to open may close another's set. So of any that race, one is left.
   if (!is_own && status_.state != State::kOpening) return fail(std::string(kFenced));
   if (!is_whole(answer.sets.back())) return fail("some of its substreams are lost; delete it");
@@ -139,6 +139,7 @@ void StripedProducer::close_set() {
 void StripedProducer::add_set(const Position& start) try {
   stage_ = Stage::kAsking;
   sent_until_ = start;
+  added_id_ = core_.loop().random();
   if (!queued_.empty()) shot_length_ = queued_.front().batch.extent.shot_length;
   StreamRecord wanted = head_;
   wanted.substreams = 0;
@@ -146,7 +147,8 @@ void StripedProducer::add_set(const Position& start) try {
       .head_name = head_.name,
       .head_token = head_.token,
       .set = set_ ? set_->set + 1 : 0,
-      .producer = token_,
+      .set_id = added_id_,
+      .follows = set_ ? set_before(*set_, start) : 0,
       .is_end = closes_,
       .striping = Striping::of(*options_.model, shot_length_, head_.substreams, start, options_.least_width)};
   wanted.name = substream_name(*wanted.place);

@@ -80,7 +80,7 @@ class StripedProducer {
   ClientCore& core_;
   const StreamRecord head_;
   const Options options_;
-  const uint64_t token_ = core_.loop().random();
+  uint64_t added_id_ = 0;  ///< Of the last set that it has asked for.
   Stage stage_ = Stage::kAsking;
   std::optional<SubstreamPlace> set_;  ///< The last that it has used: its own, or one that it has closed.
   std::string obstacle_;               ///< Why it can't go on with that one, or add the next.
