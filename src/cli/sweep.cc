@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "cli/workload_flags.h"
+#include "job/sizing.h"
 
 namespace seamgrid {
 namespace {
@@ -79,7 +80,7 @@ struct Arguments {
 int run(Arguments& arguments) try {
   SweepOptions& sweep = arguments.sweep;
   if (arguments.check) {
-    check_sweep(sweep);
+    check_sweep(sweep, describe_needs);
     return 0;
   }
   if (sweep.out.empty()) throw Error("say where the results go with --out DIR, or only --check the workload");

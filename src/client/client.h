@@ -122,9 +122,11 @@ class Producer {
 /// How far a consumer has got, and the state that it had then.
 struct Cursor {
   Position position;
-  Bytes state;  ///< At most kMaxCursorState bytes, or 4,000 for a striped stream.
+  Bytes state;  ///< At most kMaxCursorState bytes, or fewer for a striped stream.
 };
 constexpr size_t kMaxCursorState = 4096;
+/// The rest of its head's cursor is for the position.
+constexpr size_t kMaxStripedCursorState = 4000;
 
 /// The one reader of a stream. Opening another fences this one, whose calls then throw `Error`. Dropping it
 /// waits for its last cursor, as a producer does for its rounds.

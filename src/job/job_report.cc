@@ -144,7 +144,6 @@ void report_moves(const PlannedRun& run, const std::vector<StreamFigures>& strea
                                    {"moves", stream.moves},
                                    {"lag_outside_moves_ms", quantiles(stream.lag)}});
     const std::optional<Striping>& striping = run.streams[i].plan.striping;
-    report["by_stream"][i]["substreams"] = striping ? striping->substreams : 1;
     for (uint32_t j = 0; striping && j < striping->substreams; ++j)
       report["by_stream"][i]["substream_generators"].push_back(
           streams[run.places[i].first_substream + j].generators);

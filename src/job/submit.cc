@@ -12,8 +12,8 @@
 #include "job/job_client.h"
 #include "job/job_plan.h"
 #include "job/policy.h"
+#include "job/sizing.h"
 #include "job/stripes/choice.h"
-#include "pool/planner.h"
 #include "sweep/results/display.h"
 #include "sweep/sweep.h"
 #include "sweep/unlogged.h"
@@ -54,19 +54,6 @@ std::map<NodeId, Member> first_keepers(const ControlClient& client, const Cluste
   if (up >= majority_of(counting_members(members).size())) return members;
   const std::vector<NodeId> voters = find_standing_voters(client, members);
   return voters.empty() ? members : voters_among(members, voters);
-}
-
-double cores_for(const std::vector<PreparedEntry>& logged) {
-  double rounds_per_s = 0;
-  double for_slower_rules = 0;
-  for (const PreparedEntry& prepared : logged) {
-    rounds_per_s += prepared.entry.count * prepared.entry.rate.value_or(0);
-    const Duration more =
-        defect_cost(std::max(prepared.entry.rule, kDefaultRule)) - defect_cost(kDefaultRule);
-    for_slower_rules += to_seconds(more) * clocked_defects_per_s({prepared});
-  }
-  return for_slower_rules + JobPolicy::kSecondsPerDefect * clocked_defects_per_s(logged) +
-         JobPolicy::kSecondsPerRound * rounds_per_s;
 }
 
 /// Of each of its streams. One without a clock takes what is left, so nothing is expected of it.
@@ -195,6 +182,12 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
     log_warning(
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
+  if (const StripingRoom room = striping_room(before); room.nodes != 0) {
+    if (const size_t wanted = machines_for(paths.logged, room.units + 1); wanted > room.nodes)
+      log_warning(
+          "the cluster is small for these clocks: with room for a failure they need {} nodes like its {}",
+          wanted, room.nodes);
+  }
 
   const std::map<NodeId, Member> keepers = first_keepers(cluster.client(), before);
   run.devices = upload_devices(devices, run.tag, plan, cluster.client(), keepers, before.catalog.version,

@@ -171,7 +171,7 @@ class StripedStory {
 };
 
 /// SEAMGRID_FIRST_SEED and SEAMGRID_SEEDS choose others. A single seed prints its story.
-TEST(StripedStories, KeepEveryPromise) {
+TEST(StripedClientStories, KeepEveryPromise) {
   constexpr uint64_t kQuickSeeds = 24;
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   const uint64_t seeds = setting("SEAMGRID_SEEDS", kQuickSeeds);

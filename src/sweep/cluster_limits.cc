@@ -72,7 +72,10 @@ Peak peak_of(const std::vector<const PreparedEntry*>& entries, double overlap_s)
   Peak open;
   Peak peak;
   for (const auto& [time, change] : changes) {
-    const auto [prepared, streams] = change;
+    const PreparedEntry* const prepared = change.first;
+    // A striped stream has a head too.
+    const uint32_t substreams = prepared->entry.substreams.value_or(1);
+    const int64_t streams = change.second * (substreams > 1 ? 1 + substreams : 1);
     const uint64_t bytes = prepared->device->model.bytes().size();
     int64_t& sharing = streams_of_model[model_ids.at(prepared->device.get())];
     if (sharing == 0) open.model_bytes += bytes;
@@ -104,6 +107,9 @@ void check_room(const std::vector<const PreparedEntry*>& entries, double share_o
 void check_cluster_limits(std::vector<PreparedEntry> entries, std::optional<double> seconds,
                           const Path& cluster_file) {
   std::erase_if(entries, [&](const PreparedEntry& each) { return seconds && each.entry.start_s > *seconds; });
+  for (const auto& [entry, device, shot_length, point] : entries) {
+    if (entry.substreams > 1) Striping::of(device->model, shot_length, *entry.substreams);  // It may throw.
+  }
   Limits limits;
   Catalog catalog;
   Caller caller{Caller::Role::kAdministrator, "default"};

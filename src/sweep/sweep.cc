@@ -163,7 +163,8 @@ std::vector<PreparedEntry> build_models(const Workload& workload, ModelCache& ca
   return prepare_entries(workload, cache, show);
 }
 
-void check_sweep(const SweepOptions& options) {
+void check_sweep(const SweepOptions& options,
+                 const std::function<std::string(const std::vector<PreparedEntry>&)>& describe_needs) {
   const Workload workload = read_workload(options.workload, options.changes);
   options.failures.sample_format();
   if (!options.cluster_file.empty()) read_cluster_file(options.cluster_file);
@@ -172,13 +173,11 @@ void check_sweep(const SweepOptions& options) {
   const EntriesByPath paths = choose_paths(prepare(workload, cache, has_cluster), has_cluster);
   check_cluster_limits(paths.logged, workload.seconds, options.cluster_file);
   const std::string times = forecast(paths.unlogged, workload.seconds);
-  StatusLine().say(times + "The workload can run, and its models are ready.");
+  StatusLine().say(times + describe_needs(paths.logged) + "The workload can run, and its models are ready.");
 }
 
 bool run_sweep(const SweepOptions& options) {
   const Workload workload = read_workload(options.workload, options.changes);
-  if (std::ranges::any_of(workload.entries, [](const StreamEntry& entry) { return entry.substreams > 1; }))
-    throw Error("only a job stripes a stream; use `seamgrid submit`, or take `substreams` out");
   options.failures.sample_format();
   OutDirectory out(options.out);
   std::optional<StatusLine> status;  // It must outlast the cluster's threads.

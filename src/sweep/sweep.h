@@ -22,7 +22,9 @@ struct SweepOptions {
 };
 
 /// Reads the workload, builds its models, and says what it would do. Throws `Error` if it can't run.
-void check_sweep(const SweepOptions& options);
+/// `describe_needs` says what its logged entries take.
+void check_sweep(const SweepOptions& options,
+                 const std::function<std::string(const std::vector<PreparedEntry>&)>& describe_needs);
 
 /// Runs the workload, writes the results and prints them. Returns whether every saved round got a right
 /// correction.

@@ -99,8 +99,30 @@ def test_what_cannot_be_striped_is_refused(
     assert cause in refused.stderr
 
 
-def test_a_sweep_says_that_only_jobs_stripe(tmp_path: Path) -> None:
-    sweep = Sweep(tmp_path, {**NOISY, "max_shots": 10, "substreams": 2})
-    refused = seamgrid("sweep", sweep.workload, "--out", sweep.out, check=False)
-    assert "use `seamgrid submit`" in refused.stderr
-    assert not sweep.out.exists()
+def test_a_sweep_stripes_only_if_told_and_counts_the_same(cluster: Cluster, tmp_path: Path) -> None:
+    def run(**keys: int) -> Any:
+        streams = [
+            {**NOISY, "max_shots": 3000, "gaps": True},
+            {**NOISY, "rounds_per_shot": 0, "stop_s": 1.2345, "distance": 5},
+        ]
+        sweep = Sweep(tmp_path / str(len(keys)), *({**stream, **keys} for stream in streams), seed=7)
+        cluster.run("sweep", sweep.workload, "--out", sweep.out)
+        return sweep.report()
+
+    whole, striped = run(), run(substreams=3)
+    assert results(striped) == results(whole)
+    assert [row["substreams"] for row in whole["by_stream"] + striped["by_stream"]] == [1, 1, 3, 3]
+    assert [stream for stream in cluster.status()["streams"] if "sweep" in stream["name"]] == []
+
+
+def test_users_are_told_how_many_machines_a_clock_needs(cluster: Cluster, tmp_path: Path) -> None:
+    def said(rate: int) -> str:
+        workload = Sweep(tmp_path / str(rate), {**SMALL, "rate": rate, "max_shots": 10}).workload
+        results = seamgrid("sweep", workload, "--check"), cluster.run("submit", workload)
+        cluster.run("job", "wait", results[1].stdout.split()[-1])
+        return "".join(result.stdout + result.stderr for result in results)
+
+    assert "machines" not in (slow := said(1000))
+    assert "is small" not in slow
+    assert "machines of 8 cores. One stream needs several of them" in (fast := said(10**8))
+    assert "the cluster is small for these clocks" in fast

@@ -61,6 +61,19 @@ def test_your_own_circuits(tmp_path: Path) -> None:
     assert (folder / "results/analysis/against_discards.pdf").exists()
 
 
+def test_a_device_at_a_hardware_clock(tmp_path: Path) -> None:
+    page = "tutorials/hardware-clock.md"
+    (workload,), (shown,) = blocks(page, "toml"), blocks(page, "text")
+    (tmp_path / "qpu.toml").write_text(workload)
+    try:
+        assert shown in run("exec 2>&1\n" + "".join(blocks(page, "sh")), tmp_path)
+    finally:
+        seamgrid("down", "--dir", tmp_path / "cluster", check=False)
+    report = json.loads((tmp_path / "trial/report.json").read_text())
+    assert (report["wrong"], report["by_stream"][0]["substreams"]) == (0, 3)
+    assert report["delivered"] == report["due"] >= 30_000
+
+
 def test_the_distance_for_a_low_rate(tmp_path: Path) -> None:
     _, *cells = blocks("tutorials/teraquop.md", "python")
     small = "TARGET = 1e-6\nP_BULK = 5e-5\nDISTANCES = {5e-4: [3, 5], 1.2e-3: [3, 5]}\n"

@@ -6,9 +6,6 @@
 
 namespace seamgrid {
 
-/// The rest of a head's cursor is for the position.
-constexpr size_t kMaxStripedCursorState = 4000;
-
 /// The whole stream's cursor, from the one that its head has. It names no `first_needed` round. Throws
 /// `Error` if that is malformed.
 roundlog::SavedCursor cursor_in_head(const roundlog::SavedCursor& of_head);

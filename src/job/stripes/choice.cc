@@ -5,15 +5,12 @@
 #include "job/policy.h"
 
 namespace seamgrid {
-namespace {
 
 uint32_t substreams_for(double cores, const StripingRoom& room) {
   if (room.units <= 0 || cores <= JobPolicy::kUsableShare * (room.units + 1)) return 1;
   const double wanted = std::ceil(JobPolicy::kRoomForASubstream * cores / room.units);
   return static_cast<uint32_t>(std::min<double>({wanted, double(room.nodes), kMostSubstreams}));
 }
-
-}  // namespace
 
 std::string why_job_cannot_stripe(const JobPlan& plan, const JobPlan::Entry& stored) {
   if (stored.unlogged || !stored.entry.rate) return "it has no `rate`";

@@ -11,6 +11,9 @@ struct StripingRoom {
   bool is_new_enough = false;
 };
 
+/// How many substreams suit a stream that takes so many cores.
+uint32_t substreams_for(double cores, const StripingRoom& room);
+
 /// Why a job can't stripe that entry's streams, whatever its model, or "".
 std::string why_job_cannot_stripe(const JobPlan& plan, const JobPlan::Entry& stored);
 

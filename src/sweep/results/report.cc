@@ -73,6 +73,8 @@ Json stream_json(const NamedPlan& named, const StreamOutcome& stream) {
           {"strong_id", named.strong_id},
           {"d", circuit != nullptr ? Json(circuit->distance) : Json()},
           {"rate", named.plan.entry.rate ? Json(users.rate(*named.plan.entry.rate)) : Json()},
+          {"substreams",
+           named.plan.striping ? named.plan.striping->substreams : named.plan.entry.substreams.value_or(1)},
           {"due", users(stream.offers.due)},
           {"delivered", users(stream.deliveries.delivered)},
           {"refused", users(stream.offers.refused)},

@@ -19,7 +19,7 @@ struct StreamCount : Tally {
   static constexpr size_t kPackedPosition = 20;
   static constexpr size_t kPackedBin = 19;
   static constexpr size_t kPackedSpan = 29;
-  static constexpr size_t kFree = kMaxCursorState - 100 - 9 * kMaxCountedObservables;
+  static constexpr size_t kFree = kMaxStripedCursorState - 100 - 9 * kMaxCountedObservables;
   static_assert(kFree > kPackedBin * kGapBins);
   /// A cursor has room for at least so many of the last `spans`.
   static constexpr size_t kSpansInCursor = (kFree - kPackedBin * kGapBins) / kPackedSpan;

@@ -26,7 +26,9 @@ void SweepStream::open() {
   const StreamOptions options{.rule = plan_.entry.rule,
                               .background = !plan_.entry.rate,
                               .on_acknowledged = [this](Round end) { runner_.on_acknowledged(end); },
-                              .low_latency = plan_.entry.low_latency};
+                              .low_latency = plan_.entry.low_latency,
+                              .substreams = plan_.entry.substreams,
+                              .shot_length = plan_.shot_length};
   ends_.producer = service_.open_producer(name_, plan_.device->model, options);
   if (ends_.producer->next() != Position{}) throw Error("the stream {} is already in use", name_.name);
   ends_.consumer = service_.open_consumer(name_, [this] { runner_.on_readable(); });
