@@ -37,7 +37,7 @@ class Decoder(GraphMethods):
     It is made from a `Model`, a Stim circuit or error model, or a check matrix with the further arguments of
     `from_check_matrix`. Or it starts empty, for `add_edge`.
 
-    `rule` is "plain", "correlated" (the default), "accurate" or "ensemble".
+    `rule` is "plain", "correlated" (the default), "accurate", "ensemble" or "matching".
     `enable_correlations=False` picks "plain".
 
     Any number of threads may share one. They run in parallel, since decoding releases the GIL. Each method

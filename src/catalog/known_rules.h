@@ -10,6 +10,9 @@ inline void check_cluster_knows_rule(ClusterVersion version, uint8_t rule) {
   constexpr uint8_t kEnsemble = 3;
   if (rule == kEnsemble && version < ClusterVersion::k4)
     throw Error(R"(the cluster takes the rule "ensemble" only once all its nodes are upgraded)");
+  constexpr uint8_t kMatching = 4;
+  if (rule == kMatching && version < ClusterVersion::k6)
+    throw Error(R"(the cluster takes the rule "matching" only once all its nodes are upgraded)");
 }
 
 /// The same for a model of this version.

@@ -90,7 +90,8 @@ Command::Action configure(CLI::App& bench) {
                "Keep a window on its grid however long regrowing takes");
   app.add_option("--protocol", flags->protocol,
                  "chain or settle-alone. The default is the quickest for the grid");
-  app.add_option("--rule", flags->rule, "plain, correlated, accurate or ensemble")->capture_default_str();
+  app.add_option("--rule", flags->rule, "plain, correlated, accurate, ensemble or matching")
+      ->capture_default_str();
   app.add_option("--seed", options.seed, "Of the noise")->default_str("fresh");
   app.add_flag("--json", flags->json, "Print a JSON list, which python -m seamgrid.distance_plot draws");
   app.footer("Example:\n  seamgrid bench distance --p_bulk 0.003");

@@ -26,7 +26,7 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   app.add_flag("--in_includes_appended_observables", options_.has_observables,
                "Each shot ends with its observables");
   app.add_option("--out", out_, "Where the result goes (default: standard output)");
-  app.add_option("--rule", rule_, "plain, correlated (the default), accurate or ensemble");
+  app.add_option("--rule", rule_, "plain, correlated (the default), accurate, ensemble or matching");
   app.add_flag("--enable_correlations", is_correlated_, "PyMatching's name for the correlated rule");
   app.add_option("--core", options_.windows.core,
                  "The rounds that each window corrects, or 0 for whole shots (default: from the model)");

@@ -5,10 +5,10 @@
 #include "base/error.h"
 #include "decode/kernel/flat_tables.h"
 #include "decode/kernel/tables.h"
+#include "decode/leaks.h"
 #include "decode/round_bounds.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
-#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -68,7 +68,7 @@ std::optional<RoundsView> FlatShots::flatten(RoundsView shots) {
 bool FlatShots::predict(Kernel& kernel, Rule rule, RoundsView shots, std::span<uint64_t> observables) {
   const auto& tables = *reinterpret_cast<const kernel::Tables*>(tables_.view().data());
   kernel.start_batch(tables, tables.matches);
-  if (matches_by_costs(model_.model())) kernel.match_by_costs();
+  if (matches_by_costs(model_.model(), rule)) kernel.match_by_costs();
   if (!kernel.add_window({1, 0, shots.rounds()}, shots) || !kernel.run(model_.half_passes(rule)))
     return false;
   edges_.clear();

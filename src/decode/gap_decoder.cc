@@ -60,7 +60,8 @@ bool GapDecoder::correct(RoundsView shots) {
   finished_passes_ = 0;
   bool is_explained = false;
   // A gap is that of the half-passes' own result.
-  steps_.decode(graph_.kernel_model, std::min(graph_.rule, Rule::kAccurate), {&all, 1}, corrections_,
+  const Rule rule = graph_.rule == Rule::kEnsemble ? Rule::kAccurate : graph_.rule;
+  steps_.decode(graph_.kernel_model, rule, {&all, 1}, corrections_,
                 [&](size_t /*segment*/, bool is_corrected) { is_explained = is_corrected; });
   return is_explained;
 }

@@ -103,10 +103,15 @@ class KernelTest : public testing::Test {
   }
   ~KernelTest() override { mallopt(M_PERTURB, 0); }
 
+  void start_batch(const KernelModel& model, Rule rule) {
+    kernel.start_batch(model);
+    if (rule == Rule::kMatching) kernel.match_by_costs();
+  }
+
   /// A window's edges, with the last resort if the kernel asks for it.
   std::optional<std::vector<SlabEdge>> decode_alone(const KernelModel& model, Rule rule,
                                                     const Window& window) {
-    kernel.start_batch(model);
+    start_batch(model, rule);
     EXPECT_TRUE(kernel.add_window(window.slab, window.defects));
     if (kernel.run(model.half_passes(rule))) return result_of(model, rule, 0, window.slab);
     stuck++;
@@ -152,7 +157,7 @@ class KernelTest : public testing::Test {
               << "rounds " << windows[i].slab.begin << " to " << windows[i].slab.end;
         }
         if (windows.size() == 1) continue;
-        kernel.start_batch(model);
+        start_batch(model, rule);
         for (const Window& window : windows) ASSERT_TRUE(kernel.add_window(window.slab, window.defects));
         ASSERT_EQ(kernel.run(model.half_passes(rule)), stuck == stuck_before);
         for (size_t i = 0; i < windows.size() && stuck == stuck_before; i++)

@@ -6,6 +6,10 @@
 
 namespace seamgrid {
 
+bool matches_by_costs(const Model& model, Rule rule) {
+  return rule == Rule::kMatching || matches_by_costs(model);
+}
+
 bool has_leak(const Model& model, Round first, Round shot_length, Shifts shifts, uint32_t edges) {
   if (model.version() != kRevisedVersion || model.steering() == Steering::kWeightsAndSlot) return false;
   FreePaths paths(/*for_meeting=*/0);  // So a look at a few rounds can rule a leak out.

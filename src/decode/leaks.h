@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "decode/rule.h"
 #include "rounds/steering.h"
 
 namespace seamgrid {
@@ -19,6 +20,9 @@ constexpr Weight weight_by_costs(Weight weight, bool is_guided) {
   const int cost = weight - kMinWeight;
   return is_guided ? std::min<int>(cost + std::min(cost / 2, kToll), kMaxWeight) : cost;
 }
+
+/// Whether all half-passes match by those weights, with or without a leak.
+bool matches_by_costs(const Model& model, Rule rule);
 
 /// Whether some rounds, from `first` of a shot and perhaps on into later shots, have a leak of so many edges.
 /// Only a model of kRevisedVersion has any, and no program's.

@@ -121,7 +121,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   reference::Reaches reaches;
   const bool is_leaked =
       !shifts.empty() && has_leak(model, slab.begin, slab.shot_length, shifts.first(slab.rounds()));
-  const bool by_costs = is_leaked || matches_by_costs(model);
+  const bool by_costs = is_leaked || matches_by_costs(model, rule);
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) {
       const int64_t weight =
@@ -131,7 +131,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
-    auto edges = is_leaked || half_passes_match(model)
+    auto edges = by_costs || half_passes_match(model)
                      ? match_half_pass(graph, weigh, own, check_in, its_reaches, by_costs)
                      : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
     if (!edges) return last_resort(model, slab, defects);

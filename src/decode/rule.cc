@@ -13,7 +13,7 @@ std::vector<Part> turns_of(const PartTraits& parts, Rule rule) {
   if (rule == Rule::kPlain) return turns;
   if ((parts.observed & bit_of(Part::kFirst)) != 0) turns.push_back(Part::kFirst);
   if ((parts.tangled & bit_of(Part::kSecond)) != 0) turns.push_back(Part::kSecond);
-  for (int more = 0; rule != Rule::kCorrelated && more < 2; more++)
+  for (int more = 0; (rule == Rule::kAccurate || rule == Rule::kEnsemble) && more < 2; more++)
     turns.push_back(turns.back() == Part::kFirst ? Part::kSecond : Part::kFirst);
   return turns;
 }
@@ -21,7 +21,8 @@ std::vector<Part> turns_of(const PartTraits& parts, Rule rule) {
 }  // namespace
 
 std::string_view rule_name(Rule rule) {
-  constexpr std::array<std::string_view, kRules.size()> kNames{"plain", "correlated", "accurate", "ensemble"};
+  constexpr std::array<std::string_view, kRules.size()> kNames{"plain", "correlated", "accurate", "ensemble",
+                                                               "matching"};
   return kNames.at(static_cast<size_t>(rule));
 }
 
@@ -30,7 +31,15 @@ Rule parse_rule(std::string_view name) {
     const std::string_view known = rule_name(rule);
     if (name.size() == known.size() && strncasecmp(name.data(), known.data(), known.size()) == 0) return rule;
   }
-  throw Error(R"(unknown rule "{}": use "plain", "correlated", "accurate" or "ensemble")", name);
+  throw Error(R"(unknown rule "{}": use "plain", "correlated", "accurate", "ensemble" or "matching")", name);
+}
+
+void check_has_rule(const Model& model, Rule rule) {
+  if (has_rule(model, rule)) return;
+  throw Error("this model doesn't have the rule {}, since {}", rule_name(rule),
+              model.has_ratios()     ? "its weights lie too far apart: give the edges' error probabilities"
+              : model.version() == 1 ? "it has version 1: compile it again"
+                                     : "it is for soft readout or for a program");
 }
 
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule) {

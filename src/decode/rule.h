@@ -12,9 +12,10 @@
 namespace seamgrid {
 
 /// The decode rules of docs/rule.md. Streams store these numbers.
-enum class Rule : uint8_t { kPlain, kCorrelated, kAccurate, kEnsemble };
+enum class Rule : uint8_t { kPlain, kCorrelated, kAccurate, kEnsemble, kMatching };
 
-inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate, Rule::kEnsemble};
+inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate, Rule::kEnsemble,
+                                   Rule::kMatching};
 constexpr Rule kDefaultRule = Rule::kCorrelated;
 
 /// That of error models. A stream records its own model's version. Any change to a rule's edges takes a new
@@ -22,18 +23,22 @@ constexpr Rule kDefaultRule = Rule::kCorrelated;
 constexpr uint32_t kRuleVersion = kModelVersion;
 
 constexpr bool has_rule(uint32_t version, Rule rule) {
-  return version >= 1 && version <= kHighestModelVersion &&
-         rule <= (version == 1                 ? Rule::kCorrelated
-                  : version == kSteeredVersion ? Rule::kAccurate
-                                               : Rule::kEnsemble);
+  if (version < 1 || version > kHighestModelVersion || rule > kRules.back()) return false;
+  if (version == 1) return rule <= Rule::kCorrelated;
+  if (rule == Rule::kMatching) return version != kRatiosVersion && version != kRatiosWithRivalsVersion;
+  return rule != Rule::kEnsemble || version != kSteeredVersion;
 }
 
 inline bool has_rule(const Model& model, Rule rule) {
   return has_rule(model.steering() != Steering::kNone ? kSteeredVersion : model.version(), rule);
 }
 
-/// Whether several units can share a window. The trials of `ensemble` need all of it at once.
-constexpr bool suits_grids(Rule rule) { return rule != Rule::kEnsemble; }
+/// Throws `Error`, with the reason, unless `has_rule`.
+void check_has_rule(const Model& model, Rule rule);
+
+/// Whether several units can share a window. The matcher, and the trials of `ensemble`, need all of it at
+/// once.
+constexpr bool suits_grids(Rule rule) { return rule != Rule::kEnsemble && rule != Rule::kMatching; }
 
 std::string_view rule_name(Rule rule);
 /// Ignores letter case. Throws `Error` for an unknown name.
@@ -56,8 +61,8 @@ struct HalfPass {
   Strides strides() const { return guides == 0 ? kUnguidedStrides : kGuidedStrides; }
 };
 
-/// The half-passes of a rule, in order; `ensemble` starts with those of `accurate`. Each part that is
-/// present, but for the heralds, has one or more.
+/// The half-passes of a rule, in order; `ensemble` starts with those of `accurate`, and `matching` has those
+/// of `correlated`. Each part that is present, but for the heralds, has one or more.
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule);
 
 /// A detector with more neighbours in the model is a hub, which doesn't pair. The boundary is no neighbour.

@@ -119,7 +119,9 @@ struct ShotDecoder::State {
   }
 };
 
-ShotDecoder::ShotDecoder(const KernelModel& model, Rule rule) : state_(new State{model, rule}) {}
+ShotDecoder::ShotDecoder(const KernelModel& model, Rule rule) : state_(new State{model, rule}) {
+  if (model.model().has_ratios()) check_has_rule(model.model(), rule);
+}
 ShotDecoder::~ShotDecoder() = default;
 
 Kernel& ShotDecoder::kernel() { return state_->steps.kernel(); }
@@ -144,7 +146,7 @@ bool ShotDecoder::predict(Round shot_length, RoundsView defects, std::span<uint6
 size_t ShotDecoder::shots_together(Round shot_length) const {
   // Enough to fill the vectors of each tick, and few enough to stay in the cache.
   constexpr double kDefects = 6000;
-  const double places = state_->model.is_matched() ? 1 << 15 : 1 << 20;
+  const double places = state_->model.is_matched() || state_->rule == Rule::kMatching ? 1 << 15 : 1 << 20;
   constexpr double kRounds = 1 << 14;
   if (state_->model.version() == 1 || shot_length == kEndless || shot_length > kRounds) return 1;
   const Model& model = state_->model;

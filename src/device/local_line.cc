@@ -25,7 +25,7 @@ class LocalLine final : public Line {
         rule_(rule),
         on_readable_(std::move(on_readable)),
         cutter_(model.windowing(), {}) {
-    if (!has_rule(model, rule)) throw Error("this model doesn't have the rule {}", rule_name(rule));
+    check_has_rule(model, rule);
   }
 
   std::optional<Refusal> wait_for_room(Duration /*timeout*/) override {

@@ -36,14 +36,14 @@ double boxes_of(Duration box, Duration cost, const PoolLoad& pool) {
 
 Duration defect_cost(Rule rule) {
   // That of `ensemble` is for a noisy seam. Where few windows need trials, it takes a fifth of that.
-  constexpr std::array<int, kRules.size()> kNanoseconds{30, 40, 70, 600};
+  constexpr std::array<int, kRules.size()> kNanoseconds{30, 40, 70, 600, 400};
   return std::chrono::nanoseconds(kNanoseconds.at(static_cast<size_t>(rule)));
 }
 
 Duration defect_cost(const Model& model, Rule rule) {
   constexpr int kReferenceSlowness = 50;
   constexpr int kMatchingSlowness = 10;
-  if (model.is_matched()) return defect_cost(rule) * kMatchingSlowness;
+  if (model.is_matched() && rule != Rule::kMatching) return defect_cost(rule) * kMatchingSlowness;
   return defect_cost(rule) * (model.suits_kernel() ? 1 : kReferenceSlowness);
 }
 

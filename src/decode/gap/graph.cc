@@ -298,7 +298,7 @@ class Builder {
   std::vector<std::vector<uint32_t>> vertex_of_;             ///< By round and detector.
   std::vector<std::vector<std::array<uint32_t, 2>>> slots_;  ///< By round, edge and end.
   std::vector<Row> rows_;
-  const bool by_costs_ = matches_by_costs(model_);
+  const bool by_costs_ = matches_by_costs(model_, graph_.rule);
   std::vector<Weight> weights_;  ///< By slot.
   std::vector<uint32_t> sets_;   ///< By slot, for `Model::observables`.
   std::vector<uint32_t> boundary_rows_;

@@ -32,7 +32,7 @@ std::optional<Duration> budget_of(const Order& order) {
   if (box != nullptr ? box->effort != Effort::kBounded : !std::holds_alternative<Parcel>(order.work))
     return std::nullopt;
   // One window may take many times the trials of the next, so only the harm to others bounds them.
-  if (order.rule == Rule::kEnsemble) return policy::kLongestBox;
+  if (!suits_grids(order.rule)) return policy::kLongestBox;
   return 2 * std::chrono::nanoseconds(order.expected_ns) + policy::kOverrun;
 }
 
