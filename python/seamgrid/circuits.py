@@ -54,11 +54,16 @@ class _Layout:
         qubit = (check[0] + step[0], check[1] + step[1])
         return qubit if qubit in self.index else None
 
-    def pairs(self, step: int) -> tuple[list[_Qubit], list[_Qubit]]:
+    def needs_link(self, check: _Qubit) -> bool:
+        support = (self.neighbour(check, step) for step in _STEPS["X"])
+        return any(self.module(data) != self.module(check) for data in support if data)
+
+    def pairs(self, step: int, checks: Sequence[_Qubit]) -> tuple[list[_Qubit], list[_Qubit]]:
         """The control and the target of each CX in one step of a round: within modules, and across them."""
         within: list[_Qubit] = []
         across: list[_Qubit] = []
-        for check, basis in self.checks.items():
+        for check in checks:
+            basis = self.checks[check]
             if data := self.neighbour(check, _STEPS[basis][step]):
                 pairs = within if self.module(check) == self.module(data) else across
                 pairs += (check, data) if basis == "X" else (data, check)
@@ -92,52 +97,104 @@ _NOISE_MODELS: dict[str, Callable[[float], _Noise]] = {
 _SEAMS = ("direct", "teleported")
 
 
-class _Rounds:
-    """Writes the rounds of a memory. Each measures and resets every check once, and the checks come last."""
+@dataclass(frozen=True)
+class _Links:
+    """The gates between modules."""
 
-    def __init__(
-        self, layout: _Layout, noise: _Noise, p_seam: float, p_wait: float, teleported: bool
-    ) -> None:
+    noise: float
+    is_teleported: bool
+    loss: float
+    every: int
+    wait: float
+
+
+class _Writer:
+    """Writes a memory's rounds in order, and keeps count of their measurements."""
+
+    def __init__(self, layout: _Layout, noise: _Noise, links: _Links, basis: str) -> None:
         self._layout = layout
         self._noise = noise
-        self._p_seam = p_seam
-        self._p_wait = p_wait
-        self._teleported = teleported
-        self._steps = [layout.pairs(step) for step in range(4)]
-        #: In each round. A teleported gate makes two.
-        self.measurements = len(layout.checks) + teleported * sum(len(across) for _, across in self._steps)
+        self._links = links
+        self._basis = basis
+        self._measured = 0
+        self._latest: dict[_Qubit, int] = {}  # Each qubit's last measurement.
 
-    def round(self, *, is_first: bool) -> list[str]:
+    def round(self, number: int) -> list[str]:
+        """It measures and resets each check once, unless that needs a link and this round has none."""
         layout, noise = self._layout, self._noise
-        checks = list(layout.checks)
-        x_checks = [check for check, basis in layout.checks.items() if basis == "X"]
+        has_links = number % self._links.every == 0
+        checks = [check for check in layout.checks if has_links or not layout.needs_link(check)]
+        starts_period = number != 0 and self._phase(number) == 0
+
+        def idle(busy: Sequence[_Qubit]) -> list[str]:
+            left_out = {*layout.data, *checks} - set(busy)
+            return self._depolarize(noise.idle, sorted(left_out, key=layout.index.__getitem__))
+
+        x_checks = [check for check in checks if layout.checks[check] == "X"]
         hadamards = [*layout.gate("H", x_checks), *self._depolarize(noise.one_qubit, x_checks)]
-        hadamards += [*self._idle(x_checks), "TICK"]
+        hadamards += [*idle(x_checks), "TICK"]
         # The data qubits' wait for the round before is counted here, since the last round measures them too.
-        waits = [noise.before_round, self._p_wait or None]
-        waits += [] if is_first else [noise.idle, noise.readout_idle] * 2
+        waits = [noise.before_round, self._links.wait or None]
+        waits += [] if number == 0 else [noise.idle, noise.readout_idle] * 2
         lines = ["TICK", *(line for p in waits for line in self._depolarize(p, layout.data)), *hadamards]
-        for within, across in self._steps:
-            lines += layout.gate("CX", within if self._teleported else within + across)
+        for step in range(4):
+            within, across = layout.pairs(step, checks)
+            uses_pairs = self._links.is_teleported or self._links.loss != 0
+            lines += layout.gate("CX", within if uses_pairs else within + across)
             lines += layout.gate(f"DEPOLARIZE2({noise.two_qubit})", within)
-            if self._teleported:
-                lines += self._teleport(across)
-            else:
-                lines += layout.gate(f"DEPOLARIZE2({self._p_seam})", across)
-            lines += [*self._idle(within + across), "TICK"]
-        lines += hadamards + layout.gate(f"X_ERROR({noise.measure})", checks) + layout.gate("MR", checks)
-        return lines + layout.gate(f"X_ERROR({noise.reset})", checks)
+            if uses_pairs and across:
+                lines += self._teleport(across, int(starts_period), number)
+            if not self._links.is_teleported:
+                lines += layout.gate(f"DEPOLARIZE2({self._links.noise})", across)
+            lines += [*idle(within + across), "TICK"]
+        before = dict(self._latest)
+        lines += hadamards + layout.gate(f"X_ERROR({noise.measure})", checks) + self._measure("MR", checks)
+        lines += layout.gate(f"X_ERROR({noise.reset})", checks) + ["SHIFT_COORDS(0, 0, 1)"] * starts_period
+        for check in checks:
+            if check in before:
+                lines.append(self._detector(check, 0, number, [self._latest[check], before[check]]))
+            elif layout.checks[check] == self._basis:
+                lines.append(self._detector(check, 0, number, [self._latest[check]]))
+        return lines
+
+    def readout(self, rounds: int) -> list[str]:
+        """The data qubits' measurement after so many rounds, with its detectors and the observable."""
+        layout, basis = self._layout, self._basis
+        flip = "Z_ERROR" if basis == "X" else "X_ERROR"
+        lines = layout.gate(f"{flip}({self._noise.measure})", layout.data)
+        lines += self._measure(f"M{basis}", layout.data)
+        for check in (check for check, its in layout.checks.items() if its == basis):
+            support = [data for step in _STEPS["X"] if (data := layout.neighbour(check, step))]
+            results = [self._latest[qubit] for qubit in (*support, check)]
+            lines.append(self._detector(check, int(self._phase(rounds) == 0), rounds, results))
+        logical = [self._latest[data] for data in layout.data if data[0 if basis == "X" else 1] == 1]
+        return [*lines, f"OBSERVABLE_INCLUDE(0) {self._records(logical)}"]
+
+    def _phase(self, number: int) -> int:
+        """The first round is a period of its own. Each other period ends in a round with links."""
+        return max(number - 1, 0) % self._links.every
+
+    def _measure(self, name: str, qubits: Sequence[_Qubit]) -> list[str]:
+        self._latest.update({qubit: self._measured + k for k, qubit in enumerate(qubits)})
+        self._measured += len(qubits)
+        return self._layout.gate(name, qubits)
+
+    def _records(self, results: Sequence[int]) -> str:
+        return " ".join(f"rec[{result - self._measured}]" for result in results)
+
+    def _detector(self, place: tuple[float, float], later: int, number: int, results: Sequence[int]) -> str:
+        phase = f", {self._phase(number)}" if self._links.every > 1 else ""
+        return f"DETECTOR({place[0]}, {place[1]}, {later}{phase}) {self._records(results)}"
 
     def _depolarize(self, p: float | None, qubits: Sequence[_Qubit]) -> list[str]:
         return [] if p is None else self._layout.gate(f"DEPOLARIZE1({p})", qubits)
 
-    def _idle(self, busy: Sequence[_Qubit]) -> list[str]:
-        left_out = self._layout.index.keys() - set(busy)
-        return self._depolarize(self._noise.idle, sorted(left_out, key=self._layout.index.__getitem__))
+    def _teleport(self, pairs: Sequence[_Qubit], later: int, number: int) -> list[str]:
+        """A CX for each control and target, through a Bell pair that has a half beside each.
 
-    def _teleport(self, pairs: Sequence[_Qubit]) -> list[str]:
-        """A CX for each control and target, through a Bell pair that has a half beside each."""
-        index = self._layout.index
+        For a direct gate, the pair has no noise but its loss.
+        """
+        index, links = self._layout.index, self._links
         controls, targets = ([index[qubit] for qubit in pairs[end::2]] for end in (0, 1))
         count = len(controls)
         near, far = (range(len(index) + end, len(index) + 2 * count, 2) for end in (0, 1))
@@ -146,19 +203,26 @@ class _Rounds:
         def gate(name: str, *columns: Sequence[object]) -> str:
             return " ".join([name, *(str(target) for row in zip(*columns, strict=True) for target in row)])
 
-        lines = [
-            *(gate("RX", near), gate("R", far), gate("CX", near, far)),
-            gate(f"DEPOLARIZE2({self._p_seam})", near, far),
-            gate("CX", controls, near, far, targets),
-            gate(f"DEPOLARIZE2({self._noise.two_qubit})", controls, near, far, targets),
-            *(gate(f"M({self._noise.measure})", near), gate(f"MX({self._noise.measure})", far)),
+        def noisy(line: str) -> list[str]:
+            return [line] if links.is_teleported else []
+
+        lines = [gate("RX", near), gate("R", far), gate("CX", near, far)]
+        lines += noisy(gate(f"DEPOLARIZE2({links.noise})", near, far))
+        if links.loss:
+            lines.append(gate(f"HERALDED_ERASE({links.loss})", far))
+            self._measured += count
+            for k, (a, b) in enumerate(zip(pairs[::2], pairs[1::2], strict=True)):
+                middle = ((a[0] + b[0]) / 2, (a[1] + b[1]) / 2)
+                lines.append(self._detector(middle, later, number, [self._measured - count + k]))
+        lines.append(gate("CX", controls, near, far, targets))
+        lines += noisy(gate(f"DEPOLARIZE2({self._noise.two_qubit})", controls, near, far, targets))
+        flips = f"({self._noise.measure})" if links.is_teleported else ""
+        self._measured += 2 * count
+        return [
+            *lines,
+            *(gate(f"M{flips}", near), gate(f"MX{flips}", far)),
             *(gate("CX", results[:count], targets), gate("CZ", results[count:], controls)),
         ]
-        return lines if pairs else []
-
-
-def _records(offsets: Sequence[int]) -> str:
-    return " ".join(f"rec[{offset}]" for offset in offsets)
 
 
 def modular_memory(
@@ -172,12 +236,14 @@ def modular_memory(
     noise: str = "uniform",
     seam: str = "direct",
     p_wait: float = 0,
+    link_every: int = 1,
+    p_link_loss: float = 0,
 ) -> stim.Circuit:
     """A memory experiment on square patches that are merged into one rotated surface code.
 
     Args:
         distance: The side of one module's patch.
-        rounds: How often the checks are measured.
+        rounds: How often the checks within a module are measured.
         p_bulk: The strength of `noise`.
         p_seam: The two-qubit depolarizing noise of each `seam` gate.
         modules: Columns and rows of modules.
@@ -187,8 +253,10 @@ def modular_memory(
         seam: "direct" gates between modules have `p_seam` in place of `p_bulk`. "teleported" ones each use
             a Bell pair that has it, and two local gates and measurements.
         p_wait: Depolarizing noise on every data qubit before each round, while modules wait for their links.
+        link_every: Checks across a seam are measured only in every such round, counted from the first.
+        p_link_loss: The chance that a seam gate's Bell pair is lost, with a herald.
 
-    Detector coordinates are (x, y, round).
+    Detector coordinates are (x, y, round). With slow links they are (x, y, period, round in the period).
     """
     if min(distance, rounds, *modules) < 1:
         raise ValueError(f"distance {distance}, rounds {rounds} and modules {modules} must all be 1 or more")
@@ -198,35 +266,27 @@ def modular_memory(
         raise ValueError(f"the noise is {noise!r}; expected 'uniform' or 'si1000'")
     if seam not in _SEAMS:
         raise ValueError(f"the seam is {seam!r}; expected 'direct' or 'teleported'")
+    if link_every < 1:
+        raise ValueError(f"link_every is {link_every}; expected 1 or more")
+    if not 0 <= p_link_loss <= 1:
+        raise ValueError(f"p_link_loss is {p_link_loss}; expected 0 to 1")
     layout = _Layout(distance, modules)
     checks = list(layout.checks)
     rates = _NOISE_MODELS[noise](p_bulk)
-    writer = _Rounds(layout, rates, p_seam, p_wait, seam == "teleported")
+    every = link_every if modules[0] * modules[1] > 1 else 1
+    writer = _Writer(layout, rates, _Links(p_seam, seam == "teleported", p_link_loss, every, p_wait), basis)
     data_flip = "Z_ERROR" if basis == "X" else "X_ERROR"
-    # Each qubit's place in the measurement record, just after all of its kind were measured.
-    record = {qubit: k - len(group) for group in (checks, layout.data) for k, qubit in enumerate(group)}
-    basis_checks = [check for check in checks if layout.checks[check] == basis]
-
-    def detector(check: _Qubit, time: int, offsets: Sequence[int]) -> str:
-        return f"DETECTOR({check[0]}, {check[1]}, {time}) {_records(offsets)}"
 
     lines = [f"QUBIT_COORDS({x}, {y}) {k}" for (x, y), k in layout.index.items()]
     lines += layout.gate(f"R{basis}", layout.data) + layout.gate(f"{data_flip}({rates.reset})", layout.data)
     lines += layout.gate("R", checks) + layout.gate(f"X_ERROR({rates.reset})", checks)
-    lines += writer.round(is_first=True) + [detector(check, 0, [record[check]]) for check in basis_checks]
-    if rounds > 1:
-        lines += [f"REPEAT {rounds - 1} {{", *writer.round(is_first=False), "SHIFT_COORDS(0, 0, 1)"]
-        lines += [
-            detector(check, 0, [record[check], record[check] - writer.measurements]) for check in checks
-        ]
-        lines.append("}")
-    lines += layout.gate(f"{data_flip}({rates.measure})", layout.data) + layout.gate(f"M{basis}", layout.data)
-    for check in basis_checks:
-        support = [record[data] for step in _STEPS["X"] if (data := layout.neighbour(check, step))]
-        lines.append(detector(check, 1, [*support, record[check] - len(layout.data)]))
-    logical = [record[data] for data in layout.data if data[0 if basis == "X" else 1] == 1]
-    lines.append(f"OBSERVABLE_INCLUDE(0) {_records(logical)}")
-    return stim.Circuit("\n".join(lines))
+    lines += writer.round(0)
+    # Each pass of the loop ends as the first round does, so the same records serve all.
+    passes, left = divmod(rounds - 1, every)
+    if passes:
+        lines += [f"REPEAT {passes} {{", *(line for k in range(every) for line in writer.round(k + 1)), "}"]
+    lines += [line for number in range(rounds - left, rounds) for line in writer.round(number)]
+    return stim.Circuit("\n".join(lines + writer.readout(rounds)))
 
 
 def error_model(circuit: stim.Circuit) -> stim.DetectorErrorModel:
@@ -284,6 +344,8 @@ def main() -> None:
     parser.add_argument("--noise", type=str.lower, choices=list(_NOISE_MODELS), default="uniform")
     parser.add_argument("--seam", type=str.lower, choices=_SEAMS, default="direct")
     parser.add_argument("--p_wait", type=float, default=0, help="on data qubits, before each round")
+    parser.add_argument("--link_every", type=int, default=1, help="rounds from one use of a link to the next")
+    parser.add_argument("--p_link_loss", type=float, default=0, help="of a link's pair, with a herald")
     parser.add_argument("--dem", action="store_true", help="print the detector error model")
     parser.add_argument("--device", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -301,6 +363,8 @@ def main() -> None:
                 noise=args.noise,
                 seam=args.seam,
                 p_wait=args.p_wait,
+                link_every=args.link_every,
+                p_link_loss=args.p_link_loss,
             )
         if args.device:
             print(_device(circuit))

@@ -33,6 +33,8 @@ _AXIS_LABELS = {
     "p_bulk": "bulk noise",
     "p_seam": "seam noise",
     "p_wait": "noise while waiting",
+    "link_every": "rounds for each use of a link",
+    "p_link_loss": "loss of pairs",
     "d": "distance",
     "rounds": "rounds per shot",
     "file": "model",

@@ -41,8 +41,8 @@ void check_metadata(const nlohmann::json& metadata, bool of_built_in_circuit) {
       "user",    "file",       "noise_id",  "observables", "core",         "buffer",      "rule",
       "decoder", "superseded", "strong_id", "shots",       "errors",       "discards",    "observable_errors",
       "flag",    "estimator",  "versus",    "decoder_dem", "postselected", "decoding_id", "unchecked_rounds"};
-  const std::set<std::string> circuits{"d",     "modules", "rounds", "p_bulk", "p_seam",
-                                       "basis", "noise",   "seam",   "p_wait"};
+  const std::set<std::string> circuits{"d",     "modules", "rounds", "p_bulk",     "p_seam",     "basis",
+                                       "noise", "seam",    "p_wait", "link_every", "p_link_loss"};
   constexpr size_t kMostBytes = 127 << 10;  // sinter reads 128 KiB, and the results add keys of their own.
   if (const size_t bytes = metadata.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).size();
       bytes > kMostBytes)

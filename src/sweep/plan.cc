@@ -14,7 +14,7 @@ namespace seamgrid {
 namespace {
 
 Round shot_length_of(const StreamEntry& entry, const Model& model) {
-  if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) return circuit->shot_length;
+  if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) return circuit->model_length();
   return model.source_length();
 }
 
@@ -74,7 +74,7 @@ double rate_in_model_rounds(const StreamEntry& entry, Round shot_length) {
       *entry.rate * (static_cast<double>(shot_length) / static_cast<double>(*entry.stated_rounds));
   if (rate < kLeastClockRate || rate > kMostClockRate) {
     throw Error("{}: that `rate` is {:g} of its model's rounds a second; expected {:g} to {:g}",
-                entry.file_label, rate, kLeastClockRate, kMostClockRate);
+                name_of(entry), rate, kLeastClockRate, kMostClockRate);
   }
   return rate;
 }
@@ -171,6 +171,9 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     const std::optional<std::string> doubt = check_stated_rounds(entry, *device);
     entry.has_unchecked_rounds = doubt && !entry.trusts_rounds;
     if (entry.has_unchecked_rounds) about_lengths.add(entry, doubt);
+    if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source);
+        circuit != nullptr && circuit->period() != 1)
+      entry.stated_rounds = circuit->shot_length;
     if (entry.rate && entry.stated_rounds) entry.rate = rate_in_model_rounds(entry, length);
     about_windows.add(entry, doubt_about_windows(devices[i]->model, model.windowing(), length));
     SweepPoint point =

@@ -99,6 +99,8 @@ std::vector<std::string> arguments_for(const ModularCircuit& circuit, Round roun
   if (circuit.noise) arguments.push_back("--noise=" + *circuit.noise);
   if (circuit.seam) arguments.push_back("--seam=" + *circuit.seam);
   if (circuit.p_wait) arguments.push_back(fmt::format("--p_wait={}", *circuit.p_wait));
+  if (circuit.link_every) arguments.push_back(fmt::format("--link_every={}", *circuit.link_every));
+  if (circuit.p_link_loss) arguments.push_back(fmt::format("--p_link_loss={}", *circuit.p_link_loss));
   return arguments;
 }
 
@@ -219,21 +221,24 @@ std::shared_ptr<const SimulatedDevice> ModelCache::load(const ModelSource& sourc
   const auto& circuit = std::get<ModularCircuit>(source);
   const std::string name = fmt::format("the circuit of distance {}, p_bulk {} and p_seam {}",
                                        circuit.distance, circuit.p_bulk, circuit.p_seam);
-  if (circuit.shot_length == kEndless || circuit.shot_length >= kFoldedRounds) {
-    auto device = from_stim(arguments_for(circuit, kFoldedRounds), name);
+  const Round length = circuit.model_length();
+  if (length == kEndless || length >= kFoldedRounds) {
+    const Round left_over = length == kEndless ? 0 : (circuit.shot_length - 1) % circuit.period();
+    auto device =
+        from_stim(arguments_for(circuit, 1 + (kFoldedRounds - 1) * circuit.period() + left_over), name);
     // Noise that doesn't come from the model suits no other length.
     if (device->facts.unmatched_errors != 0)
       throw Error("Stim {} decomposes the errors of {} wrongly; install another version", stim_version_,
                   name);
-    if (device->model.allows_length(circuit.shot_length)) return device;
-    if (circuit.shot_length == kEndless) {
+    if (device->model.source_length() == kFoldedRounds && device->model.allows_length(length)) return device;
+    if (length == kEndless) {
       throw Error("{} can't be decoded in windows, so its shots can't be endless; set rounds_per_shot", name);
     }
   }
   auto device = from_stim(arguments_for(circuit, circuit.shot_length), name);
-  if (!device->model.allows_length(circuit.shot_length)) {
+  if (device->model.source_length() != length) {
     throw Error("{} has {} rounds of detectors, not {}; give it some noise", name,
-                device->model.source_length(), circuit.shot_length);
+                device->model.source_length(), length);
   }
   return device;
 }

@@ -23,8 +23,16 @@ struct ModularCircuit {
   std::optional<std::string> noise;
   std::optional<std::string> seam;
   std::optional<double> p_wait;
+  std::optional<uint32_t> link_every;
+  std::optional<double> p_link_loss;
+  // A job's plan has the model and the labels, and needs no more of the links.
   SG_FIELDS(distance, columns, rows, p_bulk, p_seam, basis, shot_length, noise, seam, p_wait)
   auto operator<=>(const ModularCircuit&) const = default;
+
+  /// The circuit's rounds in each of its model's but the first, since no edge may skip one of those.
+  Round period() const { return columns * rows > 1 ? link_every.value_or(1) : 1; }
+  /// `shot_length` in the model's rounds. The last of those also has the rounds that are left over.
+  Round model_length() const { return shot_length == kEndless ? kEndless : 1 + (shot_length - 1) / period(); }
 };
 
 /// A user's own model, which fixes the shot's length.

@@ -24,6 +24,8 @@ nlohmann::json metadata_of(const StreamEntry& entry, const DeviceName& device, u
     if (circuit->noise) metadata["noise"] = *circuit->noise;
     if (circuit->seam) metadata["seam"] = *circuit->seam;
     if (circuit->p_wait) metadata["p_wait"] = *circuit->p_wait;
+    if (circuit->link_every) metadata["link_every"] = *circuit->link_every;
+    if (circuit->p_link_loss) metadata["p_link_loss"] = *circuit->p_link_loss;
   } else {
     for (const char* key : {"d", "modules", "rounds", "p_bulk", "p_seam", "basis"}) metadata[key] = nullptr;
     // The model's rounds are only layers of detectors, so nobody but the user knows the circuit's.
