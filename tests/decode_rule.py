@@ -9,6 +9,8 @@ import ensemble_rule
 from junction_rule import BOUNDARY, Junction
 from model_rules import HERALDS, A, B, Graph
 
+# The page leaves the ties of `matching` to the program's matcher.
+RULES = ("plain", "correlated", "accurate", "ensemble")
 Edge = tuple[int, int]  # Its detectors in the order of their numbers, or one and BOUNDARY.
 
 
@@ -30,6 +32,26 @@ class Model:
         self.core, self.buffer = graph.window
         neighbours = Counter(end for edge in self.weights if edge[1] != BOUNDARY for end in edge)
         self.hubs = {detector for detector, count in neighbours.items() if count > 14}
+        self.heralds_of = {
+            edge: {
+                b: offer for b, offer in graph.offers.get(edge, {}).items() if graph.parts[b[0]] == HERALDS
+            }
+            for edge in self.weights
+        }
+        self.has_version_8 = bool(self.hubs) or any(self.heralds_of.values())
+        self.has_erasures = self.has_version_8 and HERALDS in graph.parts
+
+    def heralded(self, heralds: set[Edge], most: int = 100) -> set[Edge]:
+        """The edges to which one of those heralds' edges offers `most` or less."""
+        offered = self.heralds_of.items() if self.has_erasures else ()
+        return {edge for edge, offers in offered if any(offers[b] <= most for b in offers.keys() & heralds)}
+
+    def offer(self, edge: Edge, backer: Edge) -> int:
+        """In a half-pass."""
+        if not self.has_erasures or self.graph.parts[backer[0]] == HERALDS:
+            return self.graph.offers[edge][backer]
+        rarer = max(self.graph.start_weights[backer][0] - self.weights[backer], 0)
+        return max(self.graph.offers[edge][backer] - rarer, 2)
 
     def half_passes(self, rule: str) -> list[int]:
         graph, parts = self.graph, [A, B]
@@ -82,15 +104,25 @@ def grow_forest(
     defects: set[int],
     sleepers: dict[int, tuple[Edge, int]],
     strides: Iterator[int],
+    erased: set[Edge],
 ) -> tuple[list[Edge], dict[int, int]]:
     """The forest, and the reaches of the vertices that are awake in the end."""
     cluster = {vertex: {vertex} for vertex in (*slab.detectors, BOUNDARY)}
-    awake = dict.fromkeys(defects - sleepers.keys() | {BOUNDARY}, 0)  # With their reaches.
+    awake = dict.fromkeys(defects - sleepers.keys() | {BOUNDARY}.union(*erased), 0)  # With their reaches.
     tick, forest = 0, []
+
+    def merge(edges: list[Edge]) -> None:
+        for edge in edges:
+            smaller, larger = sorted((cluster[end] for end in slab.ends[edge]), key=len)
+            if smaller is not larger:
+                larger |= smaller
+                cluster.update(dict.fromkeys(smaller, larger))
+                forest.append(edge)
 
     def reach(vertex: int) -> int:
         return awake.get(vertex, min(sleepers[vertex][1], tick) if vertex in sleepers else 0)
 
+    merge(sorted(erased, key=model.place.__getitem__))
     while active := [
         members
         for members in {id(cluster[d]): cluster[d] for d in defects & awake.keys()}.values()
@@ -116,22 +148,21 @@ def grow_forest(
         couples = {sleepers[vertex][0] for vertex in woken & sleepers.keys()}
         awake |= {vertex: max(reach(vertex) - 6, 0) for vertex in woken}
         awake |= {end: reach(end) for edge in couples for end in edge}
-        for edge in entries + sorted(filled | couples, key=model.place.__getitem__):
-            smaller, larger = sorted((cluster[end] for end in slab.ends[edge]), key=len)
-            if smaller is not larger:
-                larger |= smaller
-                cluster.update(dict.fromkeys(smaller, larger))
-                forest.append(edge)
+        merge(entries + sorted(filled | couples, key=model.place.__getitem__))
     return forest, awake
 
 
 def half_pass(
-    model: Model, slab: Slab, weights: dict[Edge, int], defects: set[int], *, is_guided: bool
+    model: Model, slab: Slab, weights: dict[Edge, int], defects: set[int], heralds: set[Edge] | None
 ) -> set[Edge]:
-    sleepers = pair(slab, weights, defects - model.hubs)
-    strides = chain([6], repeat(2)) if is_guided else chain([9], repeat(3))
+    """`heralds` is their result, or None if nothing guides it."""
+    inside = slab.detectors | {BOUNDARY}
+    erased = {edge for edge in model.heralded(heralds or set(), 6) & weights.keys() if inside >= set(edge)}
+    sleepers = pair(slab, weights, defects.difference(*erased, () if model.has_version_8 else model.hubs))
+    first, later = (9, 3) if heralds is None else (4 if model.has_erasures else 6, 2)
+    strides = chain([first], repeat(later))
     branches = defaultdict(set)
-    forest, awake = grow_forest(model, slab, weights, defects, sleepers, strides)
+    forest, awake = grow_forest(model, slab, weights, defects, sleepers, strides, erased)
     slab.reaches |= {sleeper: limit for sleeper, (_, limit) in sleepers.items()} | awake
     for edge in forest:
         for end in slab.ends[edge]:
@@ -149,11 +180,15 @@ def half_pass(
     return {edge for edge in result if edge[0] in slab.detectors}
 
 
-def guided_weights(graph: Graph, slab: Slab, part: int, guides: dict[int, set[Edge]]) -> dict[Edge, int]:
-    backing, column = set().union(*guides.values()), (A in guides) + 2 * (B in guides)
+def guided_weights(model: Model, slab: Slab, part: int, guides: dict[int, set[Edge]]) -> dict[Edge, int]:
+    graph, column = model.graph, (A in guides) + 2 * (B in guides)
+    backing = set().union(*guides.values()) - model.heralded(guides.get(HERALDS, set()))
     return {
         edge: min(
-            [graph.start_weights[edge][column], *(w for b, w in graph.offers[edge].items() if b in backing)]
+            [
+                graph.start_weights[edge][column],
+                *(model.offer(edge, b) for b in graph.offers[edge] if b in backing),
+            ]
         )
         for edge in slab.ends.keys() - graph.absent
         if graph.parts[edge[0]] == part
@@ -175,15 +210,17 @@ def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edg
                 for p, edges in results.items()
                 if rule != "plain" and (p != part or p in graph.tangled)
             }
-            weights = guided_weights(graph, slab, part, guides) if guides else model.weights
+            weights = guided_weights(model, slab, part, guides) if guides else model.weights
             defects = {d for d in fired if graph.parts[d] == part}
             slab.reaches = {d: reach for d, reach in slab.reaches.items() if graph.parts[d] != part}
             slab.guides[part] = set(guides)
-            results[part] = half_pass(model, slab, weights, defects, is_guided=bool(guides))
+            results[part] = half_pass(
+                model, slab, weights, defects, guides.get(HERALDS, set()) if guides else None
+            )
     except PassFailed:
         slab.guides = None
         weights = {edge: weight for edge, (weight, _, _) in graph.edges.items() if weight}
-        return half_pass(model, slab, weights, fired, is_guided=False)
+        return half_pass(model, slab, weights, fired, None)
     result: set[Edge] = set().union(*results.values())
     return ensemble_rule.Ensemble(model, slab, result).refine() if rule == "ensemble" else result
 

@@ -43,11 +43,12 @@ class Ensemble:
         self.inner = self.inner_edges(slab)
         self.heralds = {edge for edge in result if self.part(edge) == HERALDS}
         self.partners, self.cost = cache(self.find_partners), cache(self.find_cost)
-        self.has_far_backers = any(
+        self.takes_outer_offers = model.has_version_8 or any(
             abs(model.round_of[edge[0]] - model.round_of[backer[0]]) > 2
             for edge, offers in self.graph.offers.items()
             for backer in offers
         )
+        self.heralded = model.heralded(self.heralds)
         counts: dict[int, int] = defaultdict(int)
         self.keys = {}
         for edge in self.graph.order:
@@ -75,6 +76,15 @@ class Ensemble:
         guides, offers = self.guides[self.part(edge)], self.graph.offers[edge]
         return min(
             [self.start_weight(edge), *(offers[b] for b in offers.keys() & result if self.part(b) in guides)]
+        )
+
+    def trial_weight(self, edge: Edge, result: set[Edge]) -> int:
+        guides, backers = (
+            self.guides[self.part(edge)],
+            (self.graph.offers[edge].keys() & result) - self.heralded,
+        )
+        return min(
+            [self.start_weight(edge), *(self.model.offer(edge, b) for b in backers if self.part(b) in guides)]
         )
 
     def find_partners(self, edge: Edge) -> dict[Edge, int]:
@@ -172,17 +182,19 @@ class Ensemble:
         parts = [part for part in ((B, A), (A, B))[number // 2 % 2] if part in self.guides]
         parts = parts * 2 if len(parts) == 2 else parts * (4 if parts[0] in self.graph.tangled else 1)
         result = {edge for edge in self.heralds if edge[0] in slab.detectors}
-        outside = {edge for edge in self.result if self.has_far_backers and edge[0] not in slab.detectors}
+        outside = {edge for edge in self.result if self.takes_outer_offers and edge[0] not in slab.detectors}
         for step, part in enumerate(parts):
             factor, most, weights = mix(4 * number + step) >> 16 | 1, 5 if step else 7, {}
             for edge in (edge for edge in edges if self.part(edge) == part):
-                weight = min(self.weight(edge, result), self.weight(edge, outside))
+                weight = min(self.trial_weight(edge, result), self.trial_weight(edge, outside))
                 weight -= 4 if weight < self.start_weight(edge) else 1
                 nudge = self.keys[edge] * factor % 2**16 // 256 * (2 * most + 1) // 256 - most
                 weights[edge] = min(max(weight + nudge, 1), 100)
             own = {d for d in defects if self.graph.parts[d] == part}
             result = {edge for edge in result if self.part(edge) != part}
-            result |= rule.half_pass(self.model, slab, weights, own, is_guided=bool(self.guides[part]))
+            result |= rule.half_pass(
+                self.model, slab, weights, own, self.heralds if self.guides[part] else None
+            )
         return result - self.heralds
 
     def retry(self, region: set[int], slab: "rule.Slab", n: int) -> None:

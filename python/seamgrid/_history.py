@@ -14,7 +14,7 @@ MATCHING_RELEASE = 3
 NAMING_RELEASE = 4
 _RULES_OF_RELEASE = {MATCHING_RELEASE - 1: 2, MATCHING_RELEASE: 4, NAMING_RELEASE: 6}
 _LEAST_FRESH_SEED = 2**32
-_LENGTH = re.compile("length:(.*):([0-9]{1,20}):([0-9]{1,20})")
+_LENGTH = re.compile("length:(.*):([0-9]{1,20}):([0-9]{1,20})(?::v([0-9]))?")
 
 
 @dataclass(frozen=True)
@@ -59,15 +59,19 @@ def _of_release(release: int) -> History:
 
 
 def _of_run(record: Mapping[str, Any]) -> History:
-    is_early = record.get("versions", {}).get("seamgrid", "").startswith(("0.1.", "0.2."))
-    return _of_release(NAMING_RELEASE if "entries" in record else MATCHING_RELEASE - is_early)
+    versions = record.get("versions", {})
+    is_early = versions.get("seamgrid", "").startswith(("0.1.", "0.2."))
+    release = NAMING_RELEASE if "entries" in record else MATCHING_RELEASE - is_early
+    return _of_release(release) | History(holds_to=versions.get("newest_rule", 0))
 
 
 def stated_by(row: sinter.TaskStats) -> History | None:
     """A file's row repeats its entry in run.json. That holds only under the name that the row had then."""
     for key in row.custom_counts:
         if (stated := _LENGTH.fullmatch(key)) and stated[1] == row.decoder:
-            return _of_release(NAMING_RELEASE) | History(repeats=int(stated[2]), steps=int(stated[3]))
+            return _of_release(NAMING_RELEASE) | History(
+                holds_to=int(stated[4] or 0), repeats=int(stated[2]), steps=int(stated[3])
+            )
     return None
 
 
@@ -76,6 +80,7 @@ def stating(row: sinter.TaskStats, history: History | None) -> sinter.TaskStats:
     if not history or history.releases != {NAMING_RELEASE}:
         return row
     key = f"length:{row.decoder}:{history.repeats}:{history.steps}"
+    key += f":v{history.holds_to}" if history.holds_to > _RULES_OF_RELEASE[NAMING_RELEASE] else ""
     return row.with_edits(custom_counts=row.custom_counts | Counter({key: row.shots}))
 
 

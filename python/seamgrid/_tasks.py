@@ -101,7 +101,7 @@ def noted_tasks(workload: str) -> tuple[list[Entry], list[str]]:
 def rule_of(decoder: str) -> str | None:
     """Of a name such as "plain" or "seamgrid-plain-2". A later version is that of a model's own method."""
     named = re.fullmatch(rf"(?:seamgrid-)?({'|'.join(RULES)})(?:-([0-9]))?", decoder.lower())
-    return named[1] if named and int(named[2] or RULE_VERSION) in (RULE_VERSION, 4, 6) else None
+    return named[1] if named and int(named[2] or RULE_VERSION) in (RULE_VERSION, 4, 6, 8) else None
 
 
 def _toml(value: object) -> str:

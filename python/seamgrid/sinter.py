@@ -1,11 +1,12 @@
 """Decoders for sinter.
 
-    sinter collect --circuits *.stim --decoders seamgrid-correlated-2 \\
+    sinter collect --circuits *.stim --decoders seamgrid-correlated-8 \\
         --custom_decoders_module_function seamgrid.sinter:decoders ...
 """
 
 import os
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +20,9 @@ from seamgrid.model import Model
 
 __all__ = ["SinterDecoder", "decoders"]
 
-_REVISED_VERSION = 6
+# The names that releases have offered, apart from the newest, which takes any model.
+_FORMER_VERSIONS = (RULE_VERSION, 6)
+_NEWEST_VERSION = 8
 
 
 @dataclass
@@ -54,31 +57,36 @@ class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
         )
 
 
+@dataclass(frozen=True, kw_only=True)
 class _UnderFormerName(SinterDecoder):
-    """Adds to rows of the first name, but only where every release that had it gives the same counts."""
+    """Adds to rows of an earlier name, but only where every release that had it gives the same counts."""
+
+    version: int
 
     def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
         compiled = super().compile_decoder_for_dem(dem=dem)
-        if deciding_version(compiled.decoder.rule, compiled.decoder.model._compiled) > RULE_VERSION:
+        if deciding_version(compiled.decoder.rule, compiled.decoder.model._compiled) > self.version:
             raise Error(
                 "this rule now decodes this model better than earlier rows may show, and sinter would add "
-                f"them up; end its name in -{_REVISED_VERSION}, not -{RULE_VERSION}"
+                f"them up; end its name in -{_NEWEST_VERSION}, not -{self.version}"
             )
         return compiled
 
 
 def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, sinter.Decoder]:
-    """`seamgrid-correlated-2` and its like for the other rules, for sinter's `custom_decoders`.
+    """`seamgrid-correlated-8` and its like for the other rules, for sinter's `custom_decoders`.
 
-    With a cluster file, given here or in $SEAMGRID_CLUSTER, there are also `seamgrid-cluster-correlated-2`
+    With a cluster file, given here or in $SEAMGRID_CLUSTER, there are also `seamgrid-cluster-correlated-8`
     and its like. The names hold the rule and its version, because sinter adds up results of the same name.
     """
     places: dict[str, Path | None] = {"seamgrid": None}
     if cluster_file := cluster_file or os.environ.get("SEAMGRID_CLUSTER"):
         places["seamgrid-cluster"] = Path(cluster_file).resolve(strict=True)
-    return {
-        f"{prefix}-{rule}-{version}": kind(rule=rule, cluster_file=place)
-        for prefix, place in places.items()
-        for rule in RULES
-        for version, kind in ((RULE_VERSION, _UnderFormerName), (_REVISED_VERSION, SinterDecoder))
-    }
+    named: dict[str, sinter.Decoder] = {}
+    for (prefix, place), rule in product(places.items(), RULES):
+        for version in _FORMER_VERSIONS:
+            named[f"{prefix}-{rule}-{version}"] = _UnderFormerName(
+                rule=rule, cluster_file=place, version=version
+            )
+        named[f"{prefix}-{rule}-{_NEWEST_VERSION}"] = SinterDecoder(rule=rule, cluster_file=place)
+    return named

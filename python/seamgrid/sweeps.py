@@ -112,9 +112,10 @@ def _with_rivals(row: sinter.TaskStats, entry: Entry, names: list[str]) -> Itera
     if entry.decoder is not None or entry.experiment.observables or not names:
         yield row
         return
-    # `sinter.decoders()` has a second name for each rule, whose row would count the same shots again.
-    named = {rule_of(name) for name in names if not name.endswith("-6")} - {None}
-    names = [name for name in names if not (name.endswith("-6") and rule_of(name) in named)]
+    # `sinter.decoders()` has later names for each rule, whose rows would count the same shots again.
+    for suffix in ("-8", "-6"):
+        named = {rule_of(name) for name in names if not name.endswith(suffix)} - {None}
+        names = [name for name in names if not (name.endswith(suffix) and rule_of(name) in named)]
     first = [rule_of(name) for name in names].index(entry.keys["rule"])
     labels = {rule_of(label): label for label in rivals_of(row)}
     for place, name in enumerate(names):

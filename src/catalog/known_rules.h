@@ -20,7 +20,8 @@ inline void check_cluster_knows_model(ClusterVersion version, uint32_t model_ver
   const ClusterVersion needed = model_version <= 2   ? ClusterVersion::k1
                                 : model_version == 3 ? ClusterVersion::k3
                                 : model_version <= 5 ? ClusterVersion::k4
-                                                     : ClusterVersion::k5;
+                                : model_version <= 7 ? ClusterVersion::k5
+                                                     : ClusterVersion::k6;
   if (version < needed) {
     throw Error(
         "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",

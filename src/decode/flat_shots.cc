@@ -9,6 +9,7 @@
 #include "decode/round_bounds.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
+#include "model/erasures.h"
 
 namespace seamgrid {
 
@@ -18,7 +19,7 @@ bool FlatShots::suit(const KernelModel& model, Round shot_length) {
   constexpr uint64_t kMostEdges = 16 * kMostDetectors;
   const Model& graph = model.model();
   if (!graph.suits_kernel() || graph.steering() != Steering::kNone || has_likely_edges(graph) ||
-      shot_length == kEndless || shot_length > kMostDetectors ||
+      has_erasures(graph) || shot_length == kEndless || shot_length > kMostDetectors ||
       segment_at(graph.windowing(), shot_length, 0).end != shot_length)
     return false;
   uint64_t edges = 0;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "decode/kernel/state.h"
 #include "decode/syndrome_check.h"
+#include "model/erasures.h"
 
 namespace seamgrid {
 namespace {
@@ -23,6 +24,25 @@ void count_herald_rivals(const GapGraph& graph, RoundsView result, std::span<Gap
       if (((own[i / 64] ^ other[i / 64]) >> i % 64 & 1) != 0) gaps[i] = std::min<uint32_t>(gaps[i], slack);
     }
   }
+}
+
+/// Gives the result's heralded edges their numbers of `GapGraph::Offers`.
+RoundsView with_heralded_apart(const GapGraph& graph, RoundsView result, RoundLists& renumbered) {
+  const auto kind = [&](Round round) -> const RoundKind& {
+    return graph.kernel_model.model().kind(round, graph.shot_length);
+  };
+  const auto has_fired = [&](Round round, EdgeIndex edge) {
+    return kind(round).edges[edge].part == Part::kHeralds && std::ranges::binary_search(result[round], edge);
+  };
+  renumbered.clear();
+  for (Round round = 0; round < result.rounds(); round++, renumbered.end_round()) {
+    const RoundKind& own = kind(round);
+    for (const EdgeIndex e : result[round]) {
+      const bool is_apart = e < own.first_absent() && is_heralded(own, round, e, has_fired);
+      renumbered.items.push_back(is_apart ? e + own.edges.size() : e);
+    }
+  }
+  return renumbered;
 }
 
 }  // namespace
@@ -109,8 +129,10 @@ bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables,
       std::ranges::copy(quiet_gaps_, its.begin());
       continue;
     }
+    const RoundsView result = decoded.result;
+    if (has_erasures(model_)) decoded.result = with_heralded_apart(graph_, result, renumbered_);
     find_gaps(graph_, decoded, scratch_, its);
-    count_herald_rivals(graph_, decoded.result, its);
+    count_herald_rivals(graph_, result, its);
     if (is_quiet) quiet_gaps_.assign(its.begin(), its.end());
   }
   return true;

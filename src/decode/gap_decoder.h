@@ -41,6 +41,7 @@ class GapDecoder {
   size_t finished_passes_ = 0;
   std::array<Bytes, kPartCount> cells_;  ///< Of all the shots. Empty for a part without defects.
   Corrections corrections_;
+  RoundLists renumbered_;
   RoundLists result_;
   RoundLists defects_;
   std::vector<uint64_t> whole_;  ///< The observables of a shot that is decoded as one slab.

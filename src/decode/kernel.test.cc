@@ -24,7 +24,7 @@ namespace {
 using Random = std::mt19937_64;
 
 /// One round, in which a few detectors have hundreds of edges. Weights take all values.
-std::string hub_dem(uint32_t detectors, Random& random) {
+std::string hub_dem(uint32_t detectors, Random& random, uint32_t heralds = 0) {
   std::string dem;
   const auto chance = [&] { return 0.45 * std::exp(-std::uniform_real_distribution(0.0, 7.0)(random)); };
   const auto piece = [&] {
@@ -35,6 +35,10 @@ std::string hub_dem(uint32_t detectors, Random& random) {
   for (uint32_t i = 0; i < 4 * detectors; i++) {
     dem += fmt::format("error({}) {}{}\n", chance(), piece(), i % 3 == 0 ? " ^ " + piece() : "");
   }
+  for (uint32_t herald = detectors; herald < detectors + heralds; herald++) {
+    dem += fmt::format("error({}) D{} ^ {}\n", chance(), herald, piece());
+    dem += fmt::format("error({}) D{} ^ {} ^ {}\n", chance(), herald, piece(), piece());
+  }
   return dem;
 }
 
@@ -44,6 +48,7 @@ struct ChainOptions {
   uint32_t backers =
       1;               ///< For each edge of the first chain: how many of the second's share an error with it.
   uint32_t delay = 0;  ///< The most rounds between those.
+  uint32_t herald_delay = 0;  ///< The rounds from an edge to its heralds.
 };
 
 /// Two repetition codes in a loop, with coordinates and random probabilities.
@@ -67,7 +72,8 @@ std::string chains_dem(const ChainOptions& options, Random& random) {
       onward += fmt::format("error({}) D{} D{}\n", chance(), chain * length + i, size + chain * length + i);
     }
     for (uint32_t h = 0; h < options.heralds; h++)
-      round += fmt::format("error({}) {} ^ D{}\n", chance(), link(h % 2, i), (2 + h) * length + i);
+      round += fmt::format("error({}) {} ^ D{}\n", chance(), link(h % 2, i),
+                           options.herald_delay * size + (2 + h) * length + i);
     for (uint32_t b = 0; b < options.backers; b++) {
       onward += fmt::format("error({}) {} ^ {}\n", chance() / options.backers, link(0, i),
                             link(1, (i + b * 3) % length, random() % (options.delay + 1)));
@@ -279,6 +285,21 @@ TEST_F(KernelTest, MatchesTheReferenceInHalfPassesThatMatch) {
     for (const std::string& dem :
          {hub_dem(20 + 40 * seed, random), surface_code_dem({.p_bulk = 0.01}), toric_code_dem(5, 9, 0.02),
           chains_dem({.heralds = 1, .backers = 2, .delay = 1}, random), random_graph_dem(seed)})
+      expect_reference_on_shots(dem, 4, random);
+  }
+  EXPECT_GT(uniform * packed * stuck, 0);
+}
+
+TEST_F(KernelTest, MatchesTheReferenceWithErasedEdgesAndHubsThatPair) {
+  version = kErasureVersion;
+  ensemble_one_in = 3;
+  for (uint32_t seed = 0; seed < 24 && !HasFailure(); seed++) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const ChainOptions chains{
+        .heralds = 1 + seed % 3, .backers = 2, .delay = seed % 5, .herald_delay = seed % 4};
+    for (const std::string& dem :
+         {hub_dem(20 + 10 * seed, random, seed % 2 * 30), chains_dem(chains, random), random_graph_dem(seed)})
       expect_reference_on_shots(dem, 4, random);
   }
   EXPECT_GT(uniform * packed * stuck, 0);

@@ -11,6 +11,7 @@
 #include "decode/reference/half_pass.h"
 #include "decode/reference/matching.h"
 #include "decode/reference/version1.h"
+#include "model/erasures.h"
 #include "model/hubs.h"
 #include "model/revised.h"
 
@@ -40,6 +41,10 @@ class Results {
   bool has(int64_t round, EdgeIndex edge, PartSet parts) const {
     return round >= 0 && round < graph_.rounds() && holders_[round][edge] &&
            (parts & bit_of(graph_.kind(round).edges[edge].part)) != 0;
+  }
+
+  auto fired_heralds() const {
+    return [this](int64_t round, EdgeIndex edge) { return has(round, edge, bit_of(Part::kHeralds)); };
   }
 
   std::vector<SlabEdge> all() const {
@@ -88,12 +93,15 @@ int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, 
   for (const Backer& backer : guides == 0 ? std::span<const Backer>() : kind.backers_of(link.edge)) {
     const int64_t round = link.round + backer.round_offset;
     if (!results.has(round, backer.edge, guides)) continue;
+    if (has_erasures(graph.model()) &&
+        is_heralded(graph.kind(round), round, backer.edge, results.fired_heralds()))
+      continue;
     if (shifts_offers) {
       const int own = shift_of_offer(items(link.round), kind, &backer - kind.backers.data());
       weight =
           std::min<int64_t>(weight, backer.offer + own - shift_of_edge(items(round), backer.edge, false));
-    } else if (backer.offer < start) {
-      weight = std::min<int64_t>(weight, backer.offer);
+    } else if (const Weight offer = offer_of(graph.model(), backer, graph.kind(round)); offer < start) {
+      weight = std::min<int64_t>(weight, offer);
     }
   }
   return std::clamp<int64_t>(weight, kMinWeight, kMaxWeight);
@@ -131,9 +139,13 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
     its_reaches.assign(rule == Rule::kEnsemble ? graph.boundary() + 1 : 0, 0);
     const std::vector<Vertex> own = defects_in(bit_of(pass.part), graph, defects);
+    const std::vector<Link> erased = pass.takes_erasures(has_erasures(model))
+                                         ? erased_edges(graph, pass.part, results.fired_heralds())
+                                         : std::vector<Link>();
     auto edges = by_costs || half_passes_match(model)
                      ? match_half_pass(graph, weigh, own, check_in, its_reaches, by_costs)
-                     : run_half_pass(graph, weigh, pass.strides(), own, check_in, its_reaches);
+                     : run_half_pass(graph, weigh, pass.strides(has_erasures(model)), own, check_in,
+                                     its_reaches, erased);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));
   }

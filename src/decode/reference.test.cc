@@ -92,7 +92,7 @@ TEST(Reference, CorrectionsCancelAndDependOnlyOnNearbyRounds) {
     const Round length = model.allows_length(longer) ? longer : model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;
     // The reference of `ensemble` is slow, so it gets few of the graphs.
-    const Rule drawn = kRules[random() % (kRules.size() - 1)];
+    const Rule drawn = std::array{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate}[random() % 3];
     const Rule rule = seed % 40 == 0 ? Rule::kEnsemble : drawn;
     junctions += check_shot(model, rule, length, defects);
     check_shot(model, rule, length, RoundsView(defects).slice(0, 1 + random() % length));

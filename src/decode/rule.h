@@ -51,6 +51,8 @@ struct Strides {
 };
 constexpr Strides kUnguidedStrides{9, 3};
 constexpr Strides kGuidedStrides{6, 2};
+/// Among erasures, the first of those would fill too many edges at once.
+constexpr Strides kErasureStrides{4, 2};
 
 /// One run of union-find over one part of a slab. Its result replaces that part's last.
 struct HalfPass {
@@ -58,14 +60,21 @@ struct HalfPass {
   PartSet guides;  ///< The parts whose latest results lower its weights. It may hold `part` itself.
   bool operator==(const HalfPass&) const = default;
 
-  Strides strides() const { return guides == 0 ? kUnguidedStrides : kGuidedStrides; }
+  /// Both take the model's `has_erasures`.
+  bool takes_erasures(bool has_erasures) const {
+    return has_erasures && (guides & bit_of(Part::kHeralds)) != 0;
+  }
+  Strides strides(bool has_erasures) const {
+    return guides == 0 ? kUnguidedStrides : takes_erasures(has_erasures) ? kErasureStrides : kGuidedStrides;
+  }
 };
 
 /// The half-passes of a rule, in order; `ensemble` starts with those of `accurate`, and `matching` has those
 /// of `correlated`. Each part that is present, but for the heralds, has one or more.
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule);
 
-/// A detector with more neighbours in the model is a hub, which doesn't pair. The boundary is no neighbour.
+/// A detector with more neighbours in the model is a hub, which only pairs under kErasureVersion. The
+/// boundary is no neighbour.
 constexpr uint32_t kMaxPairingNeighbours = 14;
 constexpr uint32_t kPairings = 2;
 /// Whether a defect pairs, and with which, depends on the defects and weights within this many edges.

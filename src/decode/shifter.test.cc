@@ -58,7 +58,9 @@ void expect_references_edges(std::optional<ShiftEffects> effects) {
   for (uint64_t seed = 0; seed < 40; seed++) {
     Random random(seed);
     const NoisyModel noisy = compile_noisy_model(dem_of(seed), "test");
-    const Model hard = with_short_windows(noisy.model);
+    // A steered model has the rules from before kErasureVersion.
+    const Model hard =
+        with_short_windows(noisy.model.version() == kErasureVersion ? *noisy.model.former() : noisy.model);
     const Model steered = hard.steered(Steering::kWeights);
     const Model model = effects ? revised(steered, *effects) : steered;
     const Round length = model.source_length();

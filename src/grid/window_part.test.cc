@@ -20,6 +20,7 @@
 #include "grid/settle_alone/window_rows.h"
 #include "grid/simulator.testing.h"
 #include "model/fixtures.testing.h"
+#include "model/revised.h"
 #include "rounds/sample.testing.h"
 
 namespace seamgrid {
@@ -31,9 +32,9 @@ uint64_t setting(const char* name, uint64_t fallback) {
 }
 
 /// Two dense random graphs in each of many rounds. It may have hubs, heralds, and backers some rounds away.
-std::string dense_rounds_dem(std::mt19937_64& random) {
+std::string dense_rounds_dem(std::mt19937_64& random, uint32_t more_heralds = 0) {
   const uint32_t width = 6 + random() % 20;
-  const uint32_t heralds = random() % 3 == 0 ? 3 : 0;
+  const uint32_t heralds = (random() % 3 == 0 ? 3 : 0) + more_heralds;
   const uint32_t size = 2 * width + heralds;
   const uint32_t reach = 1 + random() % 4;
   const bool has_hubs = random() % 2 == 0;
@@ -87,10 +88,12 @@ struct Coverage {
 
 class GridTest : public testing::Test {
  protected:
-  void use_model(const std::string& dem) {
+  void use_model(const std::string& dem, bool takes_erasure_version = false) {
     noisy_.emplace(compile_noisy_model(dem, "test"));
     // No grid matches, but stored streams still bring such graphs.
-    while (noisy_->model.is_matched()) noisy_->model = Model(*noisy_->model.former());
+    while (noisy_->model.is_matched() || noisy_->model.version() == kErasureVersion)
+      noisy_->model = Model(*noisy_->model.former());
+    if (takes_erasure_version) noisy_->model = under_erasure_version(noisy_->model);
     model_.emplace(noisy_->model);
   }
 
@@ -124,7 +127,7 @@ class GridTest : public testing::Test {
     seen_.windows++;
     seen_.failures += !expected[Rule::kPlain];
     seen_.guidance_mattered += expected[Rule::kPlain] != expected[Rule::kCorrelated];
-    seen_.regrown += counts.exchanges > 4 * model_->half_passes(kRules.back()).size();
+    seen_.regrown += counts.exchanges > 4 * model_->half_passes(Rule::kAccurate).size();
     if (expected[Rule::kPlain]) note_geometry(layout, slab, *expected[Rule::kPlain]);
     return counts;
   }
@@ -267,6 +270,20 @@ TEST_F(GridTest, RandomGraphsWithHubsHeraldsAndDistantBackersGiveTheReferencesEd
     seen[3] |= model_->model().parts().tangled != 0;
   }
   EXPECT_EQ(seen, (std::array{true, true, true, true}));
+  EXPECT_LT(seen_.failures, seen_.windows / 2);
+  EXPECT_GT(seen_.transcripts_held, 0);
+}
+
+TEST_F(GridTest, HubsThatPairAndErasedEdgesGiveTheReferencesEdges) {
+  std::array<bool, 3> seen{};
+  while (wants_more(60)) {
+    use_model(dense_rounds_dem(random_, 8 * draw(0, 3)), /*takes_erasure_version=*/true);
+    check_random_windows(3);
+    seen[0] |= model_->kernel_tables().hubs_pair && model_->kernel_tables().has_erasures;
+    seen[1] |= model_->kernel_tables().hubs_pair && !model_->kernel_tables().has_erasures;
+    seen[2] |= model_->kernel_tables().has_erasures && model_->model().backer_reach() > 2;
+  }
+  EXPECT_EQ(seen, (std::array{true, true, true}));
   EXPECT_LT(seen_.failures, seen_.windows / 2);
   EXPECT_GT(seen_.transcripts_held, 0);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "model/erasures.h"
 #include "model/graph/chances.h"
 #include "model/graph/fold.h"
 #include "model/graph/kinds.h"
@@ -203,7 +204,7 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
     const bool changes_windows = windowing != compiled.model.windowing();
     Model model = matched_if_needed(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
-    compiled.model = revised_if_needed(model);
+    compiled.model = with_erasures_if_needed(revised_if_needed(model));
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

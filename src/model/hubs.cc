@@ -1,5 +1,6 @@
 #include "model/hubs.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "model/free_paths.h"
@@ -46,6 +47,17 @@ bool is_mostly_hubs(const Model& model) {
 }
 
 }  // namespace
+
+bool has_hubs(const Model& model) {
+  const Round length = model.folding().slots() + model.folding().period;
+  for (Round round = 0; round < length; round++) {
+    const std::vector<uint32_t> counts =
+        count_neighbours(round != 0 ? &model.kind(round - 1, length) : nullptr, model.kind(round, length));
+    if (std::ranges::any_of(counts, [](uint32_t count) { return count > kMostNeighboursOfNoHub; }))
+      return true;
+  }
+  return false;
+}
 
 bool has_dead_check(const Model& model) {
   // A program's model shows only about ten successive rounds of a block that repeats.

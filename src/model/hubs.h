@@ -10,6 +10,8 @@ constexpr uint32_t kMostNeighboursOfNoHub = 14;
 /// An edge in time that weighs no more is a check that tells nothing.
 constexpr Weight kNearlyFree = 2 * kMinWeight;
 
+bool has_hubs(const Model& model);
+
 /// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
 bool has_dead_check(const Model& model);
 /// Union-find makes several times matching's errors where most edges end in hubs (journal/decisions/hubs.md),

@@ -33,7 +33,11 @@ constexpr uint32_t kSteeredVersion = 5;
 constexpr uint32_t kRevisedVersion = 6;
 /// kRatiosVersion, for a graph that has rivals.
 constexpr uint32_t kRatiosWithRivalsVersion = 7;
-constexpr uint32_t kHighestModelVersion = kRatiosWithRivalsVersion;
+/// That of a model with hubs, or with heralds that back edges (model/erasures.h). It has the arrays of
+/// version 2, and all that kRevisedVersion means for a model that isn't steered. Its hubs pair, and its
+/// heralds erase edges.
+constexpr uint32_t kErasureVersion = 8;
+constexpr uint32_t kHighestModelVersion = kErasureVersion;
 
 /// What a model's rounds say besides their defects.
 enum class Steering : uint32_t {
@@ -226,6 +230,7 @@ class Model {
   uint32_t version() const { return version_; }
   bool has_ratios() const { return version_ == kRatiosVersion || version_ == kRatiosWithRivalsVersion; }
   bool suits_kernel() const { return version_ != 1 && !has_ratios(); }
+  bool is_revised() const { return version_ == kRevisedVersion || version_ == kErasureVersion; }
   /// Whether it has kMatchedVersion, or is revised from a model whose half-passes match.
   bool is_matched() const { return is_matched_; }
   /// Whether several units can share one of its windows.

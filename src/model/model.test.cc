@@ -109,9 +109,9 @@ TEST(Model, RefusesEveryTruncationAndAnotherVersion) {
   const Blob bytes = store_model(chain());
   for (size_t size = 0; size < bytes.size(); size++) EXPECT_THROW(Model{bytes.slice(0, size)}, Error);
   ModelParts future = chain();
-  future.header.version = 8;
+  future.header.version = 9;
   EXPECT_THAT([&] { Model{store_model(future)}; },
-              ThrowsMessage<Error>(AllOf(HasSubstr("version 8"), HasSubstr("versions 1 to 7"))));
+              ThrowsMessage<Error>(AllOf(HasSubstr("version 9"), HasSubstr("versions 1 to 8"))));
 }
 
 TEST(Model, LoadsFromUnalignedBytes) {

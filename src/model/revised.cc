@@ -19,8 +19,14 @@ ModelHeader header_of(const Model& model) {
   return header;
 }
 
+Model successor_of(const Model& model, const ModelHeader& header) {
+  Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
+  std::memcpy(bytes.data(), &header, sizeof header);
+  return Model::trusted(Blob(std::move(bytes))).with_former(model);
+}
+
 RevisedTraits traits_of(const Model& model) {
-  return model.version() == kRevisedVersion ? header_of(model).revised : RevisedTraits{};
+  return model.is_revised() ? header_of(model).revised : RevisedTraits{};
 }
 
 // The buffers then add half to the work of the usual cores, and a core that was chosen short stays so.
@@ -58,9 +64,14 @@ Model revised(const Model& model, ShiftEffects effects) {
       .shifts_offers = effects.on_offers};
   if (has_dead_check(model)) header.revised.is_matched = kMatchedByCosts;
   if (effects.on_windows) widen(model, effects.doublings, header);
-  Bytes bytes(model.bytes().view().begin(), model.bytes().view().end());
-  std::memcpy(bytes.data(), &header, sizeof header);
-  return Model::trusted(Blob(std::move(bytes))).with_former(model);
+  return successor_of(model, header);
+}
+
+Model under_erasure_version(const Model& model) {
+  ModelHeader header = header_of(model);
+  header.version = kErasureVersion;
+  header.revised = {.is_matched = matches_by_costs(model) ? kMatchedByCosts : uint8_t{model.is_matched()}};
+  return successor_of(model, header);
 }
 
 Model revised_if_needed(const Model& model) {
@@ -92,6 +103,8 @@ void check_revised(const Model& model) {
   validation::require(model.steering() == Steering::kWeights ||
                           (model.steering() <= Steering::kWeightsAndSlot && on_offers == 0 && cores == 0),
                       "its rounds can't be steered so");
+  validation::require(model.version() == kRevisedVersion || model.steering() == Steering::kNone,
+                      "its version has no steering");
   validation::require(cores == 0 || (core % cores == 0 && core / cores >= 2 && buffer > kLongestLeak),
                       "its windows weren't widened");
 }

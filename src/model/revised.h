@@ -24,6 +24,9 @@ struct ShiftEffects {
 /// The same graph under kRevisedVersion, with `model` as its `former`. That must suit the kernel.
 Model revised(const Model& model, ShiftEffects effects = {});
 
+/// The same graph under kErasureVersion, with `model` as its `former`. That must suit the kernel, unsteered.
+Model under_erasure_version(const Model& model);
+
 /// Whether every window is decoded as one with a long leak (decode/leaks.h), since a check is dead.
 bool matches_by_costs(const Model& model);
 bool shifts_offers(const Model& model);

@@ -110,8 +110,8 @@ Model Model::trusted(Blob bytes) {
   model.bytes_ = std::move(bytes);
   model.version_ = header.version;
   if (header.version >= kSteeredVersion) model.steering_ = header.steering;
-  model.is_matched_ = header.version == kMatchedVersion ||
-                      (header.version == kRevisedVersion && header.revised.is_matched != 0);
+  model.is_matched_ =
+      header.version == kMatchedVersion || (model.is_revised() && header.revised.is_matched != 0);
   model.folding_ = header.folding;
   model.windowing_ = header.windowing;
   model.source_length_ = header.source_length;

@@ -37,7 +37,7 @@ struct ModelHeader {
   uint32_t constant_observables = 0;
   uint32_t kind_count = 0;
   uint8_t has_one_length = 0;           ///< 1 if only `source_length` is allowed, though rounds repeat.
-  RevisedTraits revised;                ///< Read only under kRevisedVersion.
+  RevisedTraits revised;                ///< Read only if the model `is_revised`.
   Steering steering = Steering::kNone;  ///< Read only from kSteeredVersion on.
 };
 

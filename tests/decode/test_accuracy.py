@@ -51,11 +51,15 @@ def test_errors_beside_pymatchings(circuit: stim.Circuit, request: pytest.Fixtur
     assert ours["plain"] < 1.35 * default
     assert ours["correlated"] < min(default, 1.15 * correlated)
     assert ours["accurate"] < 1.08 * correlated
+    assert ours["matching"] < 1.05 * correlated
     assert ours["ensemble"] < min(0.9 * correlated, ours["accurate"])
     if request.node.callspec.id == "biased":
         reason = "journal/bugs/decoding/bug-ensemble_gains_a_tenth_under_biased_noise.md"
         request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
-    assert ours["ensemble"] < 0.9 * min(correlated, ours["accurate"])
+    if request.node.callspec.id == "erasure":  # The half-passes alone now gain what the trials did.
+        assert max(ours["correlated"], ours["accurate"], ours["ensemble"]) < 0.75 * correlated
+    else:
+        assert ours["ensemble"] < 0.9 * min(correlated, ours["accurate"])
 
 
 @pytest.mark.parametrize("rule", RULES)

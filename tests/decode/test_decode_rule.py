@@ -9,10 +9,9 @@ from pathlib import Path
 import pytest
 import stim
 
-from decode_rule import Decoder, PassFailed
+from decode_rule import RULES, Decoder, PassFailed
 from harness import TESTS, seamgrid
 from model_rules import compile_graph
-from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 from variants import (
     basis_at,

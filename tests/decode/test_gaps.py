@@ -15,10 +15,9 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
 import seamgrid as sg
-from decode_rule import Decoder, Slab, decode_slab, guided_weights, toggled
+from decode_rule import RULES, Decoder, Slab, decode_slab, guided_weights, toggled
 from harness import seamgrid
 from model_rules import HERALDS, compile_graph
-from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 from sweeping import SMALL, Sweep, bins
 from variants import memory, with_erasure, with_per_qubit_noise, with_xzzx_bias, without_coordinates
@@ -52,7 +51,7 @@ def expected_gaps(decoder: Decoder, fired: set[int], rule: str, observables: int
     for part, guides in whole.guides.items():
         results = {guide: {edge for edge in result if graph.parts[edge[0]] == guide} for guide in guides}
         weights |= (
-            guided_weights(graph, whole, part, results)
+            guided_weights(decoder.model, whole, part, results)
             if guides
             else {edge: weight for edge, weight in model.weights.items() if graph.parts[edge[0]] == part}
         )

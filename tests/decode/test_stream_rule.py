@@ -9,9 +9,8 @@ import pytest
 import stim
 
 import seamgrid as sg
-from decode_rule import Decoder
+from decode_rule import RULES, Decoder
 from model_rules import compile_graph
-from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 from variants import memory
 

@@ -5,6 +5,7 @@ import subprocess
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -59,6 +60,19 @@ def far_heralds() -> stim.Circuit:
     return stim.Circuit("\n".join([*lines, "M 0", "OBSERVABLE_INCLUDE(0) rec[-1]"]))
 
 
+def far_backers() -> stim.Circuit:
+    """Two codes share errors, and the second one's detectors of all eight rounds are declared at the end."""
+    lines = []
+    for n in range(8):
+        lines += ["E(0.05) X1 X4", "X_ERROR(0.05) 0 1 2 3 4 5"]
+        lines += ["MZZ(0.02) 3 4 4 5 0 1 1 2"]
+        lines += [f"DETECTOR({i}, {n}) rec[{i - 2}]" + (f" rec[{i - 6}]" if n else "") for i in range(2)]
+    for n, i in product(range(8), range(2)):
+        at = 4 * n + i - 32
+        lines.append(f"DETECTOR({2 + 2 * n + i}, 8) rec[{at}]" + (f" rec[{at - 4}]" if n else ""))
+    return stim.Circuit("\n".join([*lines, "M 0", "OBSERVABLE_INCLUDE(0) rec[-1]"]))
+
+
 def run_release(commit: str, sweep: Sweep) -> None:
     environment = {key: value for key, value in os.environ.items() if key != "SEAMGRID_PYTHON"}
     words = [release(commit) / "build" / "seamgrid", "sweep", sweep.workload, "--out", sweep.out]
@@ -85,12 +99,13 @@ def sweep_of(folder: Path, circuit: stim.Circuit, **keys: object) -> Sweep:
             for commit in ("f6cc9c6", "843e18f")
             for make, decoder in (
                 (bursts, "correlated-2"),
-                (heralds_first, "correlated-2"),
+                (heralds_first, "correlated-8"),
                 (hubs, "correlated-4"),
             )
         ),
-        ("c689fd7a", far_heralds, {"rule": "ensemble"}, "ensemble-6"),
-        ("c689fd7a", far_heralds, {"rule": "ensemble", "postselected_detectors": [0]}, "ensemble-6"),
+        ("c689fd7a", far_heralds, {"rule": "ensemble"}, "ensemble-8"),
+        ("c689fd7a", far_backers, {"rule": "ensemble"}, "ensemble-6"),
+        ("c689fd7a", far_backers, {"rule": "ensemble", "postselected_detectors": [0]}, "ensemble-6"),
     ],
 )
 def test_a_rerun_supersedes_what_was_counted_otherwise(
@@ -110,8 +125,8 @@ def test_a_rerun_supersedes_what_was_counted_otherwise(
     ("make", "keys", "decoder", "rival"),
     [
         (hubs, {}, "correlated-4", "ensemble-4"),
-        (far_heralds, {}, "correlated-2", "ensemble-6"),
-        (far_heralds, {"core": 0}, "correlated-2", "ensemble-6"),
+        (far_backers, {}, "correlated-2", "ensemble-6"),
+        (far_backers, {"core": 0}, "correlated-2", "ensemble-6"),
     ],
 )
 def test_what_was_counted_alike_goes_on(
@@ -160,7 +175,7 @@ def repetition(d: int, rounds: int) -> stim.Circuit:
 def test_one_releases_family_has_one_curve_whatever_its_names(tmp_path: Path, rule: str) -> None:
     circuits = {d: floquet(d, 3, 0.002, 1) for d in (3, 6)}
     if rule == "ensemble":
-        circuits = {3: far_heralds(), 5: repetition(5, 8)}
+        circuits = {3: far_backers(), 5: repetition(5, 8)}
     sweep = of_sizes(tmp_path, circuits, rule=rule, **({"rounds_per_shot": 8} if rule == "ensemble" else {}))
     sweep.run(None, "--plots=false")
     assert len({row.decoder for row in sweep.stats()}) == 2
@@ -202,11 +217,11 @@ def test_a_bare_file_that_a_later_release_has_labelled_joins_no_two_releases(tmp
 def test_sinter_gets_other_counts_only_under_another_name() -> None:
     changed, alike = (
         circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
-        for circuit in (far_heralds(), repetition(3, 3))
+        for circuit in (far_backers(), repetition(3, 3))
     )
     assert decoders()["seamgrid-ensemble-6"].compile_decoder_for_dem(dem=changed)
     assert decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=alike)
-    with pytest.raises(Error, match="end its name in -6"):
+    with pytest.raises(Error, match="end its name in -8"):
         decoders()["seamgrid-ensemble-2"].compile_decoder_for_dem(dem=changed)
 
 

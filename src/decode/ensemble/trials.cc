@@ -2,6 +2,8 @@
 
 #include "base/error.h"
 #include "decode/ensemble/policy.h"
+#include "decode/kernel/erasures.h"
+#include "model/erasures.h"
 
 namespace seamgrid::ensemble {
 
@@ -22,25 +24,51 @@ void Trials::start(const Graph& graph, const Slab& slab, size_t first, RoundsVie
   weigh_plainly_ = std::exchange(weigh, weigh_nudged);
   state.steps = this;
   kernel_.observe([this](const HalfPass&, const kernel::State&) { half_pass_++; });
+  kernel_.before_each_run([this](kernel::State& batch) {
+    if (batch.tables->has_erasures) find_heralded(batch);
+    for (const auto& [round, edge] : outer_heralded_) {
+      for (int copy = 0; copy < together_; copy++)
+        add_heralded(batch, batch.rounds[copy * window_.rounds() + round], edge);
+    }
+  });
 }
 
 void Trials::find_outer_offers(const KnownEdges& known) {
   has_outer_offers_ = false;
-  if (graph_->model.model().version() != kRevisedVersion) return;
+  outer_heralded_.clear();
+  const Model& model = graph_->model.model();
+  if (!model.is_revised()) return;
   const kernel::State& state = kernel_.state();
   const SlabKinds& kinds = graph_->kinds;
   const size_t end = first_ + window_.rounds();
+  const auto is_in_result = [&](int64_t round, EdgeIndex edge, PartSet parts) {
+    return kinds.has(round) && edge < kinds[round].first_absent() &&
+           known.is_in_result(kinds.first_edge(round) + edge) &&
+           (parts & bit_of(kinds[round].edges[edge].part)) != 0;
+  };
+  const auto has_fired = [&](int64_t round, EdgeIndex edge) {
+    return has_erasures(model) && is_in_result(round, edge, bit_of(Part::kHeralds));
+  };
   for (size_t round = first_; round < end; round++) {
+    // Only a round near the ends can have backers outside.
+    if (round >= first_ + model.backer_reach() && round + model.backer_reach() < end) continue;
     const RoundKind& kind = kinds[round];
+    const auto* const names =
+        state.tables->at<std::array<uint32_t, 2>>(state.rounds[round - first_].tables->names);
     for (EdgeIndex e = 0; e < kind.first_absent(); e++) {
       const PartSet guides = graph_->guides[index_of(kind.edges[e].part)];
       Weight least = NamedOffers::kNone;
       for (const Backer& backer : kind.backers_of(e)) {
-        const size_t its = round + backer.round_offset;  // One before the slab wraps around.
-        if ((its < first_ || (its >= end && kinds.has(its))) && backer.edge < kinds[its].first_absent() &&
-            known.is_in_result(kinds.first_edge(its) + backer.edge) &&
-            (guides & bit_of(kinds[its].edges[backer.edge].part)) != 0)
-          least = std::min<Weight>(least, backer.offer);
+        const int64_t its = static_cast<int64_t>(round) + backer.round_offset;
+        if (static_cast<size_t>(its) - first_ < window_.rounds() || !is_in_result(its, backer.edge, guides) ||
+            is_heralded(kinds[its], its, backer.edge, has_fired))
+          continue;
+        least = std::min(least, offer_of(model, backer, kinds[its]));
+        if (!has_fired(its, backer.edge)) continue;
+        outer_heralded_.emplace_back(round - first_,
+                                     kernel::HeraldedEdge{.name = kernel::name_in_own_part(names[e][0]),
+                                                          .part = kind.edges[e].part,
+                                                          .is_erased = backer.offer <= kErasedOffer});
       }
       if (least == NamedOffers::kNone) continue;
       if (!std::exchange(has_outer_offers_, true)) outer_offers_.clear(state);

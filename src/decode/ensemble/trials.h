@@ -63,6 +63,8 @@ class Trials : private kernel::Steps {
   bool has_outer_offers_ = false;
   NamedOffers outer_offers_;  ///< For the first copy.
   kernel::Buffer<kernel::Weights> offered_;
+  /// The edges that heralds outside the window back, each with its round in the window.
+  std::vector<std::pair<size_t, kernel::HeraldedEdge>> outer_heralded_;
 };
 
 }  // namespace ensemble

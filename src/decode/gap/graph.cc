@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "decode/kernel/tables.h"
 #include "decode/leaks.h"
+#include "model/erasures.h"
 #include "model/revised.h"
 
 namespace seamgrid {
@@ -172,7 +173,7 @@ class Builder {
         for (const Backer& backer : kind(at).backers_of(e)) {
           if (at + backer.round_offset == round &&
               (guides_[index_of(part)] & bit_of(own.edges[backer.edge].part)) != 0)
-            offer(backer.edge, slots_[at][e], weighed(backer.offer, part));
+            offer(backer.edge, slots_[at][e], weighed(offer_of(model_, backer, own), part));
         }
       }
     }
@@ -182,6 +183,12 @@ class Builder {
       all.first.push_back(all.offers.size());
     }
     all.first.resize(own.edges.size() + 1, all.offers.size());
+    for (EdgeIndex e = 0; e < own.first_absent() && has_erasures(model_); e++) {
+      by_backer[e].clear();
+      if (has(own.edges[e].part)) offer(e, slots_[round][e], 0);
+      all.offers.insert(all.offers.end(), by_backer[e].begin(), by_backer[e].end());
+      all.first.push_back(all.offers.size());
+    }
     all.offers.resize(all.offers.size() + 2 * kLanes);
     return all;
   }

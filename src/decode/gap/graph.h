@@ -43,7 +43,8 @@ struct GapGraph {
     auto operator<=>(const Stencil&) const = default;
   };
   /// While edge e of a round is in the result, offers `first[e]` up to `first[e + 1]` hold. Their slots count
-  /// from the round's `first_row`, and wrap around. Two vectors of padding follow the last.
+  /// from the round's `first_row`, and wrap around. Two vectors of padding follow the last. Among erasures, a
+  /// heralded edge backs no other, and goes by e plus the number of its round's edges.
   struct Offers {
     std::vector<uint32_t> first;
     std::vector<uint32_t> offers;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "decode/reference/splicing.h"
+#include "model/erasures.h"
 
 namespace seamgrid::reference {
 namespace {
@@ -12,14 +13,18 @@ using namespace ensemble;
 
 constexpr int64_t kFar = INT32_MAX;
 
-/// The least offer to an edge by its backers that are in `result` and in one of the guiding parts.
-int64_t least_offer(const SlabGraph& graph, const Link& link, PartSet guides, const Edges& result) {
+/// The least offer to an edge by its backers that are in `result` and in one of the guiding parts. With
+/// `has_fired`, the offers are those of a half-pass among erasures.
+int64_t least_offer(const SlabGraph& graph, const Link& link, PartSet guides, const Edges& result,
+                    const HasFired& has_fired = {}) {
   int64_t least = kFar;
   for (const Backer& backer : graph.kind(link.round).backers_of(link.edge)) {
     const auto round = static_cast<uint32_t>(link.round + backer.round_offset);
-    if (result.contains({round, backer.edge}) &&
-        (guides & bit_of(graph.kind(round).edges[backer.edge].part)) != 0)
-      least = std::min<int64_t>(least, backer.offer);
+    if (!result.contains({round, backer.edge})) continue;
+    const RoundKind& kind = graph.kind(round);
+    if ((guides & bit_of(kind.edges[backer.edge].part)) == 0) continue;
+    if (has_fired && is_heralded(kind, round, backer.edge, has_fired)) continue;
+    least = std::min<int64_t>(least, has_fired ? offer_of(graph.model(), backer, kind) : backer.offer);
   }
   return least;
 }
@@ -154,8 +159,7 @@ class Refiner {
     std::array<std::set<Vertex>, kPartCount> defects;
     for (const SlabEdge place : result) {
       const Edge& edge = graph_.kind(place.round).edges[place.edge];
-      if (model_.version() == kRevisedVersion && (place.round < begin || place.round >= end))
-        outside.insert(place);
+      if (model_.is_revised() && (place.round < begin || place.round >= end)) outside.insert(place);
       if (place.round < begin || place.round + (edge.far == Far::kNextRound ? 1 : 0) >= end) continue;
       const SlabEdge shifted{place.round - begin, place.edge};
       if (edge.part == Part::kHeralds) heralds.insert(shifted);
@@ -167,14 +171,23 @@ class Refiner {
       }
     }
 
+    // For the rounds of a slab that starts at `first` of this one.
+    const auto fired_heralds = [&](uint32_t first) -> HasFired {
+      if (!has_erasures(model_)) return {};
+      return [&, first](int64_t round, EdgeIndex edge) {
+        const auto own = static_cast<uint32_t>(round + first);
+        return result.contains({own, edge}) && graph_.kind(own).edges[edge].part == Part::kHeralds;
+      };
+    };
     const auto outer_offer = [&](Link link, PartSet guides) {
       link.round += begin;
-      return outside.empty() ? kFar : least_offer(graph_, link, guides, outside);
+      return outside.empty() ? kFar : least_offer(graph_, link, guides, outside, fired_heralds(0));
     };
     Bests bests(model_, graph_, observable_, result);
     for (int done = 0; done < effort.trials;) {
       Edges found;
-      for (const auto [round, edge] : run_trial(inner, done++, defects, heralds, outer_offer))
+      for (const auto [round, edge] :
+           run_trial(inner, done++, defects, heralds, outer_offer, fired_heralds(begin)))
         found.insert({round + begin, edge});
       bests.add_trial(toggled(fixed, found));
       if (done % kTrialsInTurn != 0) continue;
@@ -185,21 +198,24 @@ class Refiner {
   }
 
   Edges run_trial(const SlabGraph& graph, int trial, const std::array<std::set<Vertex>, kPartCount>& defects,
-                  const Edges& heralds, const std::function<int64_t(Link, PartSet)>& outer_offer) const {
+                  const Edges& heralds, const std::function<int64_t(Link, PartSet)>& outer_offer,
+                  const HasFired& has_fired) const {
     Edges result = heralds;
     for (size_t count = 0; const HalfPass& pass : trial_half_passes(model_.parts(), trial)) {
       const Nudge nudge(trial, count++);
       const auto weigh = [&](const Link& link) -> int64_t {
         if (link.weight == 0) return 0;
         const int64_t start = graph.kind(link.round).start_weight(link.edge, pass.guides);
-        const int64_t offer =
-            std::min(least_offer(graph, link, pass.guides, result), outer_offer(link, pass.guides));
+        const int64_t offer = std::min(least_offer(graph, link, pass.guides, result, has_fired),
+                                       outer_offer(link, pass.guides));
         const int64_t weight = offer < start ? offer - kOfferBonus : start;
         return std::clamp<int64_t>(weight - kDiscount + nudge(key_of(link.edge)), 1, kMaxWeight);
       };
       const std::set<Vertex>& own = defects[index_of(pass.part)];
-      const auto edges =
-          run_half_pass(graph, weigh, pass.strides(), std::vector(own.begin(), own.end()), check_in_);
+      const std::vector<Link> erased =
+          has_fired ? erased_edges(graph, pass.part, has_fired) : std::vector<Link>();
+      const auto edges = run_half_pass(graph, weigh, pass.strides(has_erasures(model_)),
+                                       std::vector(own.begin(), own.end()), check_in_, {}, erased);
       SG_CHECK(edges.has_value());
       std::erase_if(result,
                     [&](SlabEdge edge) { return graph.kind(edge.round).edges[edge.edge].part == pass.part; });

@@ -6,6 +6,7 @@
 
 #include "decode/interruption.h"
 #include "decode/reference/forest.h"
+#include "model/erasures.h"
 
 namespace seamgrid::reference {
 namespace {
@@ -24,14 +25,22 @@ class HalfPassRun {
   }
 
   std::optional<std::vector<SlabEdge>> run(Strides strides, std::span<const Vertex> defects,
-                                           std::span<int64_t> reaches) && {
+                                           std::span<int64_t> reaches, std::span<const Link> erased) && {
     for (const Vertex v : defects)
-      meet(v, State::kUnpaired).is_hub = graph_.neighbours(v) > kMaxPairingNeighbours;
+      meet(v, State::kUnpaired).may_pair =
+          hubs_pair(graph_.model()) || graph_.neighbours(v) <= kMaxPairingNeighbours;
+    for (const Link& link : erased) {
+      for (const Vertex v : {link.lower, link.upper}) {
+        if (at(v).state != State::kAwake)
+          wake(at(v).state == State::kEmpty ? meet(v, State::kEmpty) : at(v), 0);
+      }
+    }
     for (uint32_t pairing = 0; pairing < kPairings; pairing++) pair(defects);
     for (const Vertex v : defects) {
-      forest_.add_defect(v, at(v).state == State::kUnpaired);
+      forest_.add_defect(v, at(v).state != State::kAsleep);
       if (at(v).state == State::kUnpaired) wake(at(v), 0);
     }
+    for (const Link& link : erased) forest_.merge(link);
     for (int64_t stride = strides.first; grow(stride); stride = strides.later) {
       if (!fill() && tick_ > kLastWaitingTick && !skip_quiet_strides(strides.later)) return std::nullopt;
     }
@@ -48,7 +57,7 @@ class HalfPassRun {
   struct Met {
     Vertex vertex = 0;
     State state = State::kEmpty;
-    bool is_hub = false;
+    bool may_pair = false;
     bool is_growing = false;  ///< In this stride.
     int64_t reach = 0;
     std::vector<Link> links;       ///< In edge order, with this half-pass's weights.
@@ -73,7 +82,7 @@ class HalfPassRun {
     awake_.push_back(&met);
   }
 
-  static bool is_free(const Met& met) { return met.state == State::kUnpaired && !met.is_hub; }
+  static bool is_free(const Met& met) { return met.state == State::kUnpaired && met.may_pair; }
 
   void choose(Met& own) {
     own.choice = nullptr;
@@ -186,8 +195,26 @@ class HalfPassRun {
 std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
                                                    Strides strides, std::span<const Vertex> defects,
                                                    const std::function<void()>& check_in,
-                                                   std::span<int64_t> reaches) {
-  return HalfPassRun(graph, weigh, check_in).run(strides, defects, reaches);
+                                                   std::span<int64_t> reaches, std::span<const Link> erased) {
+  return HalfPassRun(graph, weigh, check_in).run(strides, defects, reaches, erased);
+}
+
+std::vector<Link> erased_edges(const SlabGraph& graph, Part part, const HasFired& has_fired) {
+  std::vector<Link> erased;
+  for (int64_t round = 0; round < graph.rounds(); round++) {
+    const RoundKind& kind = graph.kind(round);
+    for (EdgeIndex index = 0; index < kind.first_absent(); index++) {
+      const Edge& edge = kind.edges[index];
+      const int64_t far_round = edge.far == Far::kNextRound ? round + 1 : round;
+      if (edge.part != part || far_round == graph.rounds() ||
+          !is_heralded(kind, round, index, has_fired, kErasedOffer))
+        continue;
+      erased.push_back({round, index, graph.vertex(round, edge.from),
+                        edge.far == Far::kBoundary ? graph.boundary() : graph.vertex(far_round, edge.to),
+                        edge.weight});
+    }
+  }
+  return erased;
 }
 
 }  // namespace seamgrid::reference

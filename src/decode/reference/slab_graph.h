@@ -30,6 +30,7 @@ class SlabGraph {
   /// `model` must outlive it.
   SlabGraph(const Model& model, const Slab& slab);
 
+  const Model& model() const { return model_; }
   int64_t rounds() const { return slab_.rounds(); }
   const RoundKind& kind(int64_t round) const { return model_.kind(slab_.begin + round, slab_.shot_length); }
   Vertex boundary() const { return first_.back(); }

@@ -9,6 +9,7 @@
 #include "grid/chain/slice.h"
 #include "grid/chain/transcript.h"
 #include "grid/scratch.h"
+#include "model/erasures.h"
 
 namespace seamgrid {
 namespace chain {
@@ -386,12 +387,11 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 }  // namespace chain
 
 uint32_t least_slice_rounds(const Model& model) {
-  return chain::Slice::kPairingRounds + std::max(model.backer_reach(), 1U);
+  const uint32_t for_pairing = always_pairs_alone(model) ? kPairingEdges : chain::Slice::kPairingRounds;
+  return for_pairing + std::max(guidance_reach(model), 1U);
 }
 
-uint32_t least_leg_rounds(const Model& model) {
-  return least_slice_rounds(model) + chain::Slice::kPairingRounds;
-}
+uint32_t least_leg_rounds(const Model& model) { return kPairingEdges + std::max(guidance_reach(model), 1U); }
 
 bool has_independent_parts(const Model& model, Rule rule) {
   constexpr PartSet kBoth = bit_of(Part::kFirst) | bit_of(Part::kSecond);

@@ -7,6 +7,9 @@
 
 namespace seamgrid {
 
+/// Whether slices of any thickness read far enough past their cuts to pair without a letter.
+inline bool always_pairs_alone(const Model& model) { return model.version() == kErasureVersion; }
+
 /// A chain's slices have at least this many rounds. A window that is too short leaves the last boxes empty.
 uint32_t least_slice_rounds(const Model& model);
 /// The same for legs and their scouts. A leg reads as many rounds before its own.

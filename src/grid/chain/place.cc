@@ -20,7 +20,7 @@ Place::Place(const Model& model, const Split& window, BoxIndex box) : has_scout(
   halo = leg.is_whole() ? least_slice_rounds(model) : least_leg_rounds(model);
   SG_CHECK(leg.is_whole() || (kept >= halo && kept + (has_scout ? halo : 0) <= rounds));
   const uint32_t boxes = std::clamp<uint64_t>(kept / halo, 1, window.shape.units() / chains);
-  is_thick = !leg.is_whole() || rounds / boxes >= kThickSlice * halo;
+  is_thick = !leg.is_whole() || always_pairs_alone(model) || rounds / boxes >= kThickSlice * halo;
   if (is_thick) halo = least_leg_rounds(model);
   slices = boxes + (has_scout ? 1 : 0);
   slice = box == kScout ? boxes : box / chains < boxes ? box / chains : std::max(box / chains, slices);

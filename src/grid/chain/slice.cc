@@ -123,13 +123,13 @@ void Slice::pair_again() {
 
 void Slice::start_growth() {
   keep_own(*state_->unpaired);
-  keep_own(state_->hubs);
+  keep_own_aside();
   kernel::PartState& part = *state_->part;
   part.toggle_count =
       state_->steps->keep_within({part.toggles.data(), part.toggle_count}, 16 * own_edges_.begin,
                                  16 * own_edges_.end, part.toggles.data());
 
-  singles_ = state_->unpaired->size + state_->hubs.size;
+  singles_ = state_->first_owners();
   kernel::start_growth(*state_);
   state_->fills.reserve(singles_);
   name_singles();
@@ -144,6 +144,13 @@ void Slice::keep_own(kernel::RowList& rows) const {
   const std::span<const uint32_t> own = within(rows, own_rows_.begin, own_rows_.end);
   rows.size = own.size();
   move_to_front(own.data() - rows.position.data(), own.size(), {&rows.position, &rows.weights, &rows.shape});
+}
+
+/// They aren't in the order of their rounds.
+void Slice::keep_own_aside() const {
+  const kernel::RowList& aside = state_->aside;
+  kernel::keep_rows(state_->aside, [&](size_t i) { return own_rows_.contains(aside.position[i]); });
+  std::erase_if(state_->erased, [&](uint32_t name) { return !own_edges_.contains(name / 16); });
 }
 
 std::span<uint32_t> Slice::find_outside(const uint32_t* items, size_t size, Range range) {
@@ -161,7 +168,7 @@ void Slice::name_singles() {
     const uint32_t position = state_->awake.position[owner];
     const Side side = position < inner_rows_.begin ? kEarlier : kLater;
     borders[owner].names[side] = position - cuts_[side].begin + 1;
-    borders[owner].told[side] = 1;
+    borders[owner].told[side] = state_->own_defects(owner);
     cut_owners_.push_back({owner, side, borders[owner].names[side]});
   }
 }
@@ -187,7 +194,7 @@ void Slice::grow() {
   start_exchange();
   if (state_->growing.size == 0) return;
   const size_t rows = state_->awake.size;
-  state_->steps->grow(*state_);
+  kernel::grow_rows(*state_);
   divert_claims();
   wake_claimed();
   if (state_->tables->has_hubs) enter_wakings();  // Their other rows need labels.
@@ -245,23 +252,18 @@ void Slice::end_stride() {
       merges_.size + news_.changed.size + heard_[kEarlier].size + heard_[kLater].size + wakings_.size() != 0;
   if (has_changed) {
     for (const Waking& waking : wakings_)
-      state_->cells[waking.position] =
-          waking.reach - (waking.is_claimed ? std::min(waking.reach, kWakingLoss) : 0);
+      state_->set_vertex(waking.position,
+                         waking.reach - (waking.is_claimed ? std::min(waking.reach, kWakingLoss) : 0));
     merge_heard();
     last_change_ = std::max(last_change_, state_->tick);
   }
-  const uint32_t next_tick = state_->tick + state_->weighting->pass.strides().later;
+  const uint32_t next_tick = state_->tick + state_->next_stride();
   if (has_changed || waits_ || (next_tick <= kLastWaitingTick && state_->growing.size != 0))
     waits_ = state_->steps->relabel(*state_, next_tick);
 }
 
 // Peeling has one more exchange, about this slice's own trees. A neighbour's links then stand for the forest
 // on its side: they are branches with no edge.
-
-void Slice::count_parities() {
-  uint32_t* const parities = state_->owners.defects.data();
-  std::fill_n(std::fill_n(parities + 1, singles_, 1), state_->owners.size - 1 - singles_, 0);
-}
 
 void Slice::start_peeling() {
   is_peeling_ = true;
@@ -279,13 +281,13 @@ void Slice::start_peeling() {
 
   const size_t owners = state_->owners.size;
   std::iota(trees.parents, trees.parents + owners, 0);
-  count_parities();
+  kernel::count_own_defects(*state_);
   std::fill_n(trees.borders + 1, owners - 1, Border{});
   for (const uint32_t fill : std::span(branches, size))
     trees.join(trees.find(fills.owner[fill]), trees.find(fills.other_owner[fill]));
   NewsWriter writer(trees, news_, cut_owners_.size());
   for (const auto [owner, side, name] : cut_owners_)
-    writer.add_name(owner, side, name, owner <= singles_ ? 1 : 0);
+    writer.add_name(owner, side, name, state_->own_defects(owner));
   writer.finish();
 
   spanning_.clear();
@@ -293,7 +295,7 @@ void Slice::start_peeling() {
 }
 
 void Slice::end_peeling() {
-  count_parities();
+  kernel::count_own_defects(*state_);
   uint32_t* const parities = state_->owners.defects.data();
   kernel::Fills& fills = state_->fills;
   size_t fill = fills.size;

@@ -29,7 +29,7 @@ class Slice {
 
   /// Starts a half-pass with both pairings, if the slab reaches far enough for that.
   void pair_alone(const HalfPass& pass);
-  /// Otherwise with the first, which is exact from cut to cut.
+  /// Otherwise with the first, which is exact from cut to cut. Not under kErasureVersion.
   void pair(const HalfPass& pass);
   /// Appends the defects that are left over in these rounds of the slab, counted from a cut.
   void write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const;
@@ -103,11 +103,11 @@ class Slice {
   /// The places of those items, in `scratch_`.
   std::span<uint32_t> find_outside(const uint32_t* items, size_t size, Range range);
   void keep_own(kernel::RowList& rows) const;
+  void keep_own_aside() const;
   void start_growth();
   void name_singles();
   void start_exchange();
   void hear_news(Side from, MessageReader letter);
-  void count_parities();
   uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
   Sets sets() const { return {state_->owners.parent.data(), state_->owners.defects.data(), borders_.data()}; }
 
@@ -147,7 +147,7 @@ class Slice {
 
   // The half-pass.
   bool is_peeling_ = false;
-  uint32_t singles_ = 0;            ///< Owners 1 up to this are unpaired defects.
+  uint32_t singles_ = 0;            ///< Owners 1 up to this are unpaired defects, and ends of erased edges.
   kernel::Buffer<Border> borders_;  ///< By root: of a cluster, or while peeling of a tree.
   std::vector<CutOwner> cut_owners_;
   std::vector<uint32_t> spanning_;  ///< The roots with names on both cuts, but for the boundary.

@@ -47,7 +47,9 @@ bool Slice::take_claim(uint32_t target, uint32_t label) {
   if (!own_edges_.contains(std::min(name, source_name) / 16)) return true;
   const uint32_t vertex = target - shape.row;
   if (const uint8_t cell = state_->cells[vertex]; !is_awake(cell)) {
-    if (inner_rows_.contains(vertex) && inner_rows_.contains((16 * vertex + shape.steps[cell % 16]) / 16))
+    if (inner_rows_.contains(vertex) &&
+        (!is_asleep(cell) ||
+         inner_rows_.contains(state_->other_name(state_->name_to_mate(vertex, cell)) / 16)))
       return false;
     wake(vertex);
   }
@@ -67,9 +69,9 @@ void Slice::wake(uint32_t position) {
     add_waking(position, 0);
     return;
   }
-  const uint32_t name = 16 * position + cell % 16;
+  const uint32_t name = state_->name_to_mate(position, cell);
   const uint32_t mate_name = state_->other_name(name);
-  const uint32_t mate = mate_name / 16;
+  const uint32_t mate = state_->vertex_at(mate_name / 16);
   // The two defects count on the cut, where both slices see them.
   const auto defects = [&](uint32_t one, uint32_t other) { return !cut_of(one) ? 0 : cut_of(other) ? 1 : 2; };
   const uint32_t owner = add_waking(position, defects(position, mate));
@@ -104,7 +106,7 @@ void Slice::wake_claimed() {
   state_->steps->settle_claims(*state_);
   enter_rows(begin);
   unweighed_claims_ = state_->growing.size - begin;
-  state_->steps->rouse_sleepers(*state_);
+  kernel::rouse_sleepers(*state_);
 }
 
 /// Nothing needs a row's weights before the next stride, but a hub's shape is needed at once.

@@ -1,6 +1,7 @@
 #include "grid/settle_alone/box.h"
 
 #include "grid/settle_alone/halo.h"
+#include "model/erasures.h"
 
 namespace seamgrid {
 namespace {
@@ -14,7 +15,7 @@ RoundRange own_rounds_widened(const Split& window, BoxIndex box, uint32_t by) {
 }  // namespace
 
 RoundRange wanted_rounds(const Model& model, const Split& window, BoxIndex box) {
-  return own_rounds_widened(window, box, halo_of(window) + kPairingEdges + model.backer_reach());
+  return own_rounds_widened(window, box, halo_of(window) + kPairingEdges + guidance_reach(model));
 }
 
 // A mask has kMaxAdjacentColumns bits for each of three slices: the one before, the box's, and the one after.

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "decode/interruption.h"
+#include "decode/kernel/erasures.h"
+#include "decode/kernel/hubs.h"
 #include "model/dem/observable_sets.h"
 
 namespace seamgrid {
@@ -19,10 +21,14 @@ Region::Region(const GridWindow& window, const Box& box, RoundsView defects, ker
   kernel::start_batch(*state_, window.model->kernel_tables());
   SG_CHECK(kernel::add_window(*state_, window.slab, all));
   kernel::end_batch(*state_);
+  if (state_->tables->has_erasures) kernel::find_heralded(*state_);
   rows_.emplace(*state_, box.graph());
   for (size_t part = 0; part < kPartCount; part++) {
     const kernel::RowList& list = state_->parts[part].defects;
     defects_[part].assign(list.position.data(), list.position.data() + list.size);
+    if (!state_->tables->has_erasures) continue;
+    seen_erased_[part] = state_->parts[part].erased;
+    std::ranges::sort(state_->parts[part].heralded);
   }
   for (const uint32_t position : defects_[index_of(Part::kHeralds)])
     guides_[index_of(Part::kHeralds)][16 * position];
@@ -36,12 +42,13 @@ void Region::load_guides(Part part) {
   its.plane = nullptr;
 }
 
-void Region::start_kernel(std::span<const uint32_t> defects) {
+void Region::start_kernel(std::span<const uint32_t> defects, std::vector<uint32_t> erased) {
   allow_interruption(Pause::kBetweenSteps);
   for (const Part guide : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
     if ((pass_.guides & bit_of(guide)) != 0) load_guides(guide);
   }
   kernel::PartState& part = state_->parts[index_of(pass_.part)];
+  part.erased = std::move(erased);
   part.defects.reserve(defects.size());
   part.defects.size = defects.size();
   std::ranges::copy(defects, part.defects.position.data());
@@ -53,7 +60,7 @@ void Region::start_kernel(std::span<const uint32_t> defects) {
 void Region::pair_and_guess(const HalfPass& pass) {
   pass_ = pass;
   for (auto& guides : guides_) std::ranges::fill(guides | std::views::values, 0);
-  start_kernel(defects_[index_of(pass.part)]);
+  start_kernel(defects_[index_of(pass.part)], seen_erased_[index_of(pass.part)]);
   kernel::pair_defects(*state_);
   keep_known_facts();
 
@@ -64,6 +71,9 @@ void Region::pair_and_guess(const HalfPass& pass) {
   for (size_t row = 1; row < state_->owners.size; row++) {
     if ((piece_of_row(row).meeting & box_.self()) == 0) singles_.erase(state_->awake.position[row]);
   }
+  std::erase_if(erased_, [&](const auto& fact) {
+    return (pieces_[piece_of_edge(fact.first)].meeting & box_.self()) == 0;
+  });
   has_new_facts_ = true;
 }
 
@@ -71,10 +81,16 @@ void Region::pair_and_guess(const HalfPass& pass) {
 void Region::keep_known_facts() {
   allow_interruption(Pause::kBetweenSteps);
   singles_.clear();
-  for (const kernel::RowList* rows : {state_->unpaired, &state_->hubs}) {
-    for (const uint32_t position : std::span(rows->position.data(), rows->size)) {
-      if (knows(position)) singles_[position];
-    }
+  for (const uint32_t position : std::span(state_->unpaired->position.data(), state_->unpaired->size)) {
+    if (knows(position)) singles_[position];
+  }
+  const kernel::RowList& aside = state_->aside;
+  for (size_t i = 0; i < aside.size; i++) {
+    if ((aside.label[i] & kernel::kIsDefect) != 0 && knows(aside.position[i])) singles_[aside.position[i]];
+  }
+  erased_.clear();
+  for (const uint32_t name : state_->erased) {
+    if (knows(name / 16) && knows(state_->other_name(name) / 16)) erased_[name];
   }
   couples_.clear();
   far_couples_.clear();
@@ -103,14 +119,13 @@ void Region::fence_halo() {
 
 void Region::start_growth(bool within_halo) {
   const auto positions = singles_ | std::views::keys;
-  start_kernel(std::vector(positions.begin(), positions.end()));
+  const auto erased = erased_ | std::views::keys;
+  start_kernel(std::vector(positions.begin(), positions.end()), {erased.begin(), erased.end()});
   if (within_halo) fence_halo();
   for (const Couple& couple : couples_) {
-    uint8_t& lower = state_->cells[couple.name / 16];
-    uint8_t& upper = state_->cells[couple.upper];
-    if (lower == 0 || upper == 0) continue;
-    lower = couple.cells & 0xFF;
-    upper = couple.cells >> 8;
+    if (state_->cells[couple.name / 16] == 0 || state_->cells[couple.upper] == 0) continue;
+    kernel::put_to_sleep(*state_, couple.name, couple.cells & 0xFF);
+    kernel::put_to_sleep(*state_, 16 * couple.upper, couple.cells >> 8);
   }
   kernel::start_growth(*state_);
   defects_grown_ += singles_.size() + 2 * couples_.size();
@@ -136,12 +151,12 @@ void Region::join_around_sleepers(DisjointSets& sets) {
     const auto [name, upper, cells, told] = couples_[place];
     if (owner_at(name / 16) == 0 || owner_at(upper) == 0) continue;
     woken_couples_.emplace_back(place, owner_at(upper));
-    sleeping_reaches[name / 16] = 2 * (cells / 16 % 8);
-    sleeping_reaches[upper] = 2 * (cells / 256 / 16 % 8);
+    sleeping_reaches[state.vertex_at(name / 16)] = 2 * (cells / 16 % 8);
+    sleeping_reaches[state.vertex_at(upper)] = 2 * (cells / 256 / 16 % 8);
   }
   for (size_t row = 1; row < state.awake.size; row++) {
     const uint32_t position = state.awake.position[row];
-    const auto sleeper = sleeping_reaches.find(position);
+    const auto sleeper = sleeping_reaches.find(state.vertex_at(position));
     if (sleeper == sleeping_reaches.end()) continue;
     for (uint32_t lane = kernel::kFirstNeighbourLane; lane < 16; lane++) {
       const uint32_t weight = state.weights[state.awake.weights[row] + lane];
@@ -180,8 +195,7 @@ bool Region::is_unfinished() const {
 }
 
 void Region::peel() {
-  state_->steps->peel(*state_);
-  state_->steps->trace_paths(*state_);
+  kernel::peel_clusters(*state_);
   std::vector<uint32_t>& edges = own_edges_[index_of(pass_.part)];
   edges.assign(state_->part->toggles.data(), state_->part->toggles.data() + state_->part->toggle_count);
   for (const Couple& couple : couples_) edges.push_back(couple.name);
@@ -189,7 +203,11 @@ void Region::peel() {
   cancel_pairs(edges);
   auto& guides = guides_[index_of(pass_.part)];
   guides.clear();
-  for (const uint32_t name : edges) guides[name];
+  // Only this unit is sure to know which of them are heralded, so no other hears of those.
+  for (const uint32_t name : edges) {
+    if (!state_->tables->has_erasures || !std::ranges::binary_search(state_->part->heralded, name))
+      guides[name];
+  }
 }
 
 void Region::write_edges(RoundRange rounds, Bytes& message) const {

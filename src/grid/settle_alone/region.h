@@ -16,11 +16,11 @@ using Mail = std::map<BoxIndex, Bytes>;
 
 /// What one unit knows of a window, and what the kernel makes of that.
 ///
-/// Growth starts from three kinds of *fact*: unpaired defects, sleepers, and the edges that guide it. A unit
-/// knows those of its box and halo, and those that it is told. All are true. A *piece* is a set of rows that
-/// filled edges join, or would if no sleeper had lost reach, not counting the boundary, and its facts are
-/// those on which its growth depends. If two units each know the facts of every piece that either has around
-/// some defects, they have the same pieces there.
+/// Growth starts from four kinds of *fact*: unpaired defects, sleepers, erased edges, and the edges that
+/// guide it. A unit knows those of its box and halo, and those that it is told. All are true. A *piece* is a
+/// set of rows that filled edges join, or would if no sleeper had lost reach, not counting the boundary, and
+/// its facts are those on which its growth depends. If two units each know the facts of every piece that
+/// either has around some defects, they have the same pieces there.
 class Region {
  public:
   /// `defects` has the box's `wanted_rounds`.
@@ -61,7 +61,7 @@ class Region {
  private:
   /// In a message.
   struct Fact {
-    enum Kind : uint32_t { kSingle = kPartCount, kCouple };
+    enum Kind : uint32_t { kSingle = kPartCount, kCouple, kErased };
     uint32_t kind;       ///< Or the index of a guiding edge's part.
     uint32_t where;      ///< A position, or an edge's lesser name.
     uint32_t cells = 0;  ///< A couple's, with that of the lower end in the low byte.
@@ -79,7 +79,7 @@ class Region {
   };
 
   // region.cc
-  void start_kernel(std::span<const uint32_t> defects);
+  void start_kernel(std::span<const uint32_t> defects, std::vector<uint32_t> erased);
   void load_guides(Part part);
   void keep_known_facts();
   void start_growth(bool within_halo);
@@ -88,6 +88,7 @@ class Region {
   void find_pieces();
   SlabVertex vertex_at(uint32_t position) const { return rows_->vertex_at(pass_.part, position); }
   bool knows(uint32_t position) const { return (box_.knowing(vertex_at(position)) & box_.self()) != 0; }
+  uint32_t piece_of_edge(uint32_t name) const { return piece_of_[state_->labels[name / 16] / 16]; }
   const Piece& piece_of_row(size_t row) const { return pieces_[piece_of_[state_->awake.label[row] / 16]]; }
 
   // region_sharing.cc
@@ -97,12 +98,14 @@ class Region {
   const Box& box_;
   kernel::State* const state_;
   std::optional<WindowRows> rows_;
-  std::array<std::vector<uint32_t>, kPartCount> defects_;    ///< Positions, in order.
-  std::array<std::vector<uint32_t>, kPartCount> own_edges_;  ///< Of each part's latest result.
+  std::array<std::vector<uint32_t>, kPartCount> defects_;      ///< Positions, in order.
+  std::array<std::vector<uint32_t>, kPartCount> seen_erased_;  ///< By the heralds of the wanted rounds.
+  std::array<std::vector<uint32_t>, kPartCount> own_edges_;    ///< Of each part's latest result.
 
   // The facts, each with the neighbours that are known to have it.
   std::array<std::unordered_map<uint32_t, BoxMask>, kPartCount> guides_;
   std::map<uint32_t, BoxMask> singles_;
+  std::map<uint32_t, BoxMask> erased_;
   std::vector<Couple> couples_;
   std::unordered_map<uint32_t, size_t> far_couples_;  ///< By name, the places of those outside the halo.
 

@@ -21,6 +21,14 @@ void Region::share_pieces(Mail& mail) {
     const auto single = singles_.find(state.awake.position[owner]);
     if (single != singles_.end()) pieces_[piece_of_[owner]].shared_with |= *(told[owner] = &single->second);
   }
+  for (const uint32_t name : state.erased) {
+    if (const auto fact = erased_.find(name); fact != erased_.end())
+      pieces_[piece_of_edge(name)].shared_with |= fact->second;
+  }
+  for (const uint32_t name : state.erased) {
+    if (const auto fact = erased_.find(name); fact != erased_.end())
+      tell(pieces_[piece_of_edge(name)].shared_with, fact->second, {Fact::kErased, name}, mail);
+  }
   for (uint32_t owner = 1; owner < state.owners.size; owner++) {
     if (told[owner] != nullptr)
       tell(pieces_[piece_of_[owner]].shared_with, *told[owner], {Fact::kSingle, state.awake.position[owner]},
@@ -62,6 +70,8 @@ void Region::hear_pieces(BoxIndex from, MessageReader message) {
   for (const auto [kind, where, cells] : message.view_rest<Fact>()) {
     if (kind == Fact::kSingle) {
       learn(singles_, where) |= sender;
+    } else if (kind == Fact::kErased) {
+      learn(erased_, where) |= sender;
     } else if (kind == Fact::kCouple) {
       const auto [found, is_new] = far_couples_.try_emplace(where, couples_.size());
       if (is_new) couples_.push_back({where, state_->other_name(where) / 16, cells});
@@ -74,9 +84,11 @@ void Region::hear_pieces(BoxIndex from, MessageReader message) {
 }
 
 void Region::share_guides(Mail& mail) const {
-  for (const uint32_t name : own_edges_[index_of(pass_.part)])
+  for (const uint32_t name : own_edges_[index_of(pass_.part)]) {
+    if (!guides_[index_of(pass_.part)].contains(name)) continue;
     box_.for_each_box(box_.wanting(vertex_at(name / 16)) & ~box_.self(),
                       [&](BoxIndex to) { put(mail[to], name); });
+  }
 }
 
 /// Only boxes that are thinner than a halo have anything to pass on.

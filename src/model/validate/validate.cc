@@ -76,7 +76,7 @@ void Model::validate() const {
   for (const RoundKind& kind : kinds_) check_kind(kind, observable_set_count_);
   version_ == 1 ? validation::check_version_1(*this) : validation::check_version_2(*this);
   if (has_ratios()) validation::check_version_3(*this);
-  if (version_ == kRevisedVersion) check_revised(*this);
+  if (is_revised()) check_revised(*this);
   check_windowing(*this);
 }
 

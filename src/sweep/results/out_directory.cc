@@ -51,6 +51,8 @@ void note_lengths(const nlohmann::json& runs, Tallies& tallies) {
       if (point == tallies.points.end() || !point->second.metadata.contains("noise_id")) continue;
       point->second.measured_length =
           fmt::format("{}:{}", entry.value("repeats", uint64_t{0}), entry.value("steps", uint64_t{0}));
+      if (const uint32_t newest = run.value("versions", nlohmann::json::object()).value("newest_rule", 0U))
+        point->second.measured_length += fmt::format(":v{}", newest);
     }
   }
 }

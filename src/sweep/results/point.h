@@ -30,7 +30,8 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// If its rate is estimated. Invariant: it then has no shots, and never shares its id with a point that
   /// has.
   SplitTally split;
-  /// For a file's rows, "REPEATS:STEPS" if run.json has an entry for it. It isn't stored.
+  /// For a file's rows, "REPEATS:STEPS", and perhaps ":vNEWEST_RULE", if run.json has an entry for it. It
+  /// isn't stored.
   std::string measured_length;
 
   bool is_estimated() const;

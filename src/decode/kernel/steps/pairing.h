@@ -136,13 +136,13 @@ SG_INLINE void add_owners(State& state, const RowList& rows) {
 
 template <bool kUniform>
 void make_owners(State& state) {
-  const size_t size = state.unpaired->size + state.hubs.size;
+  const size_t size = state.first_owners();
   state.awake.reserve(size + 1);
   state.growing.reserve(size);
   state.awake.size = 1;
   state.growing.size = 0;
   add_owners<kUniform>(state, *state.unpaired);
-  if (!kUniform) add_owners<kUniform>(state, state.hubs);
+  add_owners<kUniform>(state, state.aside);
 
   Owners& owners = state.owners;
   owners.size = size + 1;
