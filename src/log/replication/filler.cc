@@ -16,6 +16,14 @@ constexpr uint32_t kMostDoublings = 5;
 /// The survivors are busiest just after a loss, and by this time a live consumer has released most rounds.
 constexpr Duration kRefillAfter = 1s;
 
+/// Whether the copy's sender lacks that entry's bytes. It may answer another question, and so not say.
+bool shows_lack(const Copy& copy, const Replica& replica, Index index) {
+  const Index start = copy.after.mark.index;
+  if (index < start) return copy.trimmed;
+  if (index - start >= copy.entries.size()) return copy.summary.end.index <= index;
+  return copy.entries[index - start].omitted || replica.contradicts(copy.after.mark);
+}
+
 }  // namespace
 
 Filler::Wanted& Filler::want(StreamId stream, Index from, Index until) {
@@ -25,10 +33,17 @@ Filler::Wanted& Filler::want(StreamId stream, Index from, Index until) {
   return wanted;
 }
 
-void Filler::request(const Replica& replica, const std::vector<NodeId>& former_holders) {
-  Wanted& wanted = want(replica.id, 0, replica.end());
-  if (!former_holders.empty()) wanted.former_holders = former_holders;
+void Filler::request(const Replica& replica) {
+  want(replica.id, 0, replica.end());
   ask_more();
+}
+
+void Filler::request_for_vote(const Replica& replica, const std::vector<NodeId>& former_holders,
+                              bool needs_vote) {
+  Wanted& wanted = wanted_[replica.id];
+  wanted.former_holders = former_holders;
+  wanted.takes_last_room = needs_vote;
+  request(replica);
 }
 
 void Filler::request_for_reader(const Replica& replica, Index from) {
@@ -39,13 +54,13 @@ void Filler::request_for_reader(const Replica& replica, Index from) {
 
 std::vector<NodeId> Filler::lackers(const Replica& replica) const {
   const auto found = wanted_.find(replica.id);
-  if (found == wanted_.end() || found->second.index != replica.first_thin()) return {};
-  return found->second.lacked;
+  if (found == wanted_.end() || found->second.search.index != replica.first_thin()) return {};
+  return found->second.search.lacked;
 }
 
 void Filler::tick() {
   watch_peers();
-  std::erase_if(awaited_, [&](StreamId stream) { return wanted_.at(stream).due <= host_.now(); });
+  std::erase_if(awaited_, [&](StreamId stream) { return wanted_.at(stream).search.due <= host_.now(); });
   for (auto at = wanted_.begin(); at != wanted_.end();)
     at = !at->second.has_reader || ask(at->first, at->second) ? std::next(at) : wanted_.erase(at);
   ask_more();
@@ -78,28 +93,28 @@ bool Filler::ask(StreamId stream, Wanted& wanted) {
   const Replica* const replica = store_.find(stream);
   const Index index = replica != nullptr ? replica->first_thin(wanted.from) : 0;
   if (replica == nullptr || index >= std::min(wanted.until, replica->end())) return false;
-  if (index != wanted.index)
-    wanted = {wanted.from, wanted.until, wanted.has_reader, wanted.former_holders, wanted.source, index};
-  const bool has_room = store_.journal().bytes() < host_.journal_room() &&
+  Search& search = wanted.search;
+  if (index != search.index) search = {index};
+  const bool has_room = (wanted.takes_last_room || store_.journal().bytes() < host_.journal_room()) &&
                         store_.journal().unsynced_bytes() <= options_.unsynced_bytes / 4;
-  if (host_.now() < wanted.due || !has_room) return true;
+  if (host_.now() < search.due || !has_room) return true;
 
   std::vector<NodeId> nodes = replica->votes.placement.members();
   nodes.insert(nodes.end(), wanted.former_holders.begin(), wanted.former_holders.end());
   std::erase_if(nodes, [&](NodeId node) {
-    return node == options_.self || !peers_.is_lively(node) || contains(wanted.asked, node);
+    return node == options_.self || !peers_.is_lively(node) || contains(search.asked, node);
   });
-  wanted.due = host_.now() + kPatience * (1U << std::min(wanted.rounds, kMostDoublings));
+  search.due = host_.now() + kPatience * (1U << std::min(search.rounds, kMostDoublings));
   if (nodes.empty()) {
-    wanted.lacked = std::exchange(wanted.lacking, {});
-    wanted.asked.clear();
-    wanted.rounds++;
+    search.lacked = std::exchange(search.lacking, {});
+    search.asked.clear();
+    search.rounds++;
     return true;
   }
   const bool keeps_source = wanted.source && contains(nodes, *wanted.source);
   const NodeId node = keeps_source ? *wanted.source : nodes[checksum({}, stream + index) % nodes.size()];
-  wanted.asked.push_back(node);
-  wanted.due += 2 * peers_.queueing(node);
+  search.asked.push_back(node);
+  search.due += 2 * peers_.queueing(node);
   awaited_.insert(stream);
   peers_.send(node, Fetch{stream, index, replica->votes.placement.token,
                           wanted.has_reader ? UINT64_MAX : kPieceBytes});
@@ -110,22 +125,17 @@ void Filler::on_copy(NodeId from, Replica& replica, const Copy& copy) {
   const auto found = wanted_.find(replica.id);
   if (found == wanted_.end() || store_.backlogged()) return;
   Wanted& wanted = found->second;
+  Search& search = wanted.search;
   Index index = copy.after.mark.index;
   for (const Entry& entry : copy.entries) {
     if (store_.fill(replica, index++, entry.batch.defects)) wanted.source = from;
   }
-  // The copy may answer another question, and so say nothing of this entry.
-  const Index start = copy.after.mark.index;
-  const bool lacks = wanted.index < start ? copy.trimmed
-                     : wanted.index < index
-                         ? copy.entries[wanted.index - start].omitted || !replica.holds(copy.after.mark)
-                         : copy.summary.end.index <= wanted.index;
-  if (replica.first_thin(wanted.from) == wanted.index) {
-    if (!lacks || !contains(wanted.asked, from)) return;
-    if (!contains(wanted.lacking, from)) wanted.lacking.push_back(from);
-    if (wanted.asked.back() != from) return;
+  if (replica.first_thin(wanted.from) == search.index) {
+    if (!shows_lack(copy, replica, search.index) || !contains(search.asked, from)) return;
+    if (!contains(search.lacking, from)) search.lacking.push_back(from);
+    if (search.asked.back() != from) return;
   }
-  wanted.due = {};
+  search.due = {};
   awaited_.erase(replica.id);
   if (!ask(replica.id, wanted)) wanted_.erase(found);
   ask_more();

@@ -10,8 +10,11 @@ class Filler {
   Filler(const ServiceOptions& options, Store& store, Host& host, Peers& peers)
       : options_(options), store_(store), host_(host), peers_(peers) {}
 
-  /// For all that the replica now has, in the background. `former_holders` are asked too.
-  void request(const Replica& replica, const std::vector<NodeId>& former_holders = {});
+  /// For all that the replica now has, in the background.
+  void request(const Replica& replica);
+  /// The same for one that rejoins. If its stream `needs_vote`, it may use the disk's last room, since only a
+  /// consumer can free any.
+  void request_for_vote(const Replica& replica, const std::vector<NodeId>& former_holders, bool needs_vote);
   /// For those from this one on, at once.
   void request_for_reader(const Replica& replica, Index from);
   /// The nodes that answered without the bytes of the replica's first thin entry, when all were last asked.
@@ -21,18 +24,23 @@ class Filler {
   void on_copy(NodeId from, Replica& replica, const Copy& copy);
 
  private:
+  /// For one thin entry.
+  struct Search {
+    Index index = 0;
+    std::vector<NodeId> asked;    ///< In this round of the peers.
+    std::vector<NodeId> lacking;  ///< Of those.
+    std::vector<NodeId> lacked;   ///< In the round before.
+    uint32_t rounds = 0;
+    Time due;  ///< Of the next question.
+  };
   struct Wanted {
     Index from = UINT64_MAX;
     Index until = 0;
     bool has_reader = false;
+    bool takes_last_room = false;
     std::vector<NodeId> former_holders;
     std::optional<NodeId> source;  ///< The last that gave any bytes.
-    Index index = 0;               ///< The thin entry that it asks for. The rest concerns only this one.
-    std::vector<NodeId> asked;     ///< In this round of the peers.
-    std::vector<NodeId> lacking;   ///< Of those.
-    std::vector<NodeId> lacked;    ///< In the round before.
-    uint32_t rounds = 0;
-    Time due;  ///< Of the next question.
+    Search search;
   };
   struct Refill {
     Time due;

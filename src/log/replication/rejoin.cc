@@ -183,7 +183,7 @@ bool Rejoin::gather_bytes(Replica& replica, Attempt& attempt) {
     store_.make_room(replica, lost_until);
     if (!replica.lacks_bytes()) return true;
   }
-  filler_.request(replica, attempt.former_holders);
+  filler_.request_for_vote(replica, attempt.former_holders, !has_enough_voters(replica, attempt));
   return false;
 }
 

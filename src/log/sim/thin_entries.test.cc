@@ -152,6 +152,15 @@ TEST_F(ThinEntries, AreReadAfterAPowerLossThatOnlyOneHolderSurvives) {
   EXPECT_TRUE(reads_all(replicas[4]));
 }
 
+TEST_F(ThinEntries, StopNoStreamAfterAPowerLossOnDisksThatAreNearlyFull) {
+  write_and_rest();
+  for (Node& node : nodes) node.disk_room = 0;
+  const std::vector<NodeId> replicas = holders_first();
+  for (Node& node : nodes) node.crash();
+  for (const NodeId node : std::span(replicas).subspan(2)) nodes[node].start();
+  EXPECT_TRUE(Consumer(cluster, stream).saves(10s)) << "only a consumer can make room";
+}
+
 TEST_F(ThinEntries, HoldUpAMoveButNoBatchUntilTheNewListHasTheirBytes) {
   write_and_rest();
   std::vector<NodeId> heirs = holders_first();
