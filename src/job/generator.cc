@@ -24,7 +24,7 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
       machine_(machine),
       links_(loop_, machine.network(), setup.cluster, own_member(setup),
              std::bind_front(&JobGenerator::on_node_news, this)),
-      stripe_post_(loop_, links_,
+      stripe_post_(self_, loop_, links_,
                    [this](NodeId from, StripeMail mail) {
                      if (const auto run = runs_.find(mail.run); run != runs_.end() && run->second.share)
                        run->second.share->on_stripe_mail(from, std::move(mail));

@@ -121,8 +121,19 @@ TEST(StripedJob, IsHandedOverFromASlowMachineAndBackUnfelt) {
   });
   const double left_s = to_seconds(striped.cluster.world.now() - striped.job.streams()[0].opened_at);
   fault.reset();
-  for (const auto& spell : striped.finish().at("late")) EXPECT_LE(spell.at(1), left_s + 0.3);
+  const auto row = striped.finish();
+  for (const auto& spell : row.at("late")) EXPECT_LE(spell.at(1), left_s + 0.3);
   EXPECT_GE(striped.cluster.world.counters["job's stream handed over"], 3);
+}
+
+TEST(StripedJob, KeepsUpThoughItsJoinerAndAGeneratorNeverReachEachOther) {
+  Striped striped(Striped::endless(16));
+  striped.await_rounds(1500);
+  const NodeId joiner = striped.joiner();
+  const auto fault = half_cut(striped.cluster, joiner, {(joiner + 1) % 5});
+  const double cut_s = to_seconds(striped.cluster.world.now() - striped.job.streams()[0].opened_at);
+  const auto row = striped.finish();
+  for (const auto& spell : row.at("late")) EXPECT_LE(spell.at(1), cut_s + 5);
 }
 
 TEST(StripedJob, ReadsAgainWhatANewJoinerLacks) {
@@ -223,7 +234,7 @@ void run_story(uint64_t seed, bool tracing, Counters& counters) try {
   ADD_FAILURE() << "seed " << seed << ", " << violation.what();
 }
 
-TEST(StripedStories, KeepEveryPromise) {
+TEST(StripedJobStories, KeepEveryPromise) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   const uint64_t seeds = setting("SEAMGRID_SEEDS", 24);
   Counters counters;

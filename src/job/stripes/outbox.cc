@@ -47,7 +47,8 @@ void Outbox::follow(Heard heard) {
 
   const auto [wanted, ask] = heard.word.wanted[substream_];
   const bool is_new = !heard_ || heard_->word.joiner != heard.word.joiner;
-  const bool asks = !is_new && ask != heard_->word.wanted[substream_].ask;
+  if (!is_new && ask < heard_->word.wanted[substream_].ask) return;  // A later word has overtaken it.
+  const bool asks = !is_new && ask > heard_->word.wanted[substream_].ask;
   // Unless it asks, the findings that it lacks may be on their way from the substream's last generator.
   if (asks && wanted < kept_from_) {
     if (verdict_ == Verdict::kGoOn) verdict_ = Verdict::kReadAgain;
