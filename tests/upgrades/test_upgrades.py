@@ -1,5 +1,6 @@
 """Clusters and commands of the last two releases, beside those of this one."""
 
+import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -50,6 +51,38 @@ def test_a_new_clients_streams_and_job_stop_no_upgrade(old_cluster: Cluster, tmp
     wait_until(lambda: cluster.status()["cluster_version"] == 6)
     wait_until(lambda: any(job in each["name"] and each["confirmed"] for each in cluster.status()["streams"]))
     check(cluster, "the-last", 1)
+
+
+@pytest.mark.parametrize("commit", ["c5f07634"])
+def test_a_job_goes_on_in_each_mix_of_the_last_release_and_this(old_cluster: Cluster, tmp_path: Path) -> None:
+    """Each generator and client then writes to nodes that read envelopes, and to nodes that don't."""
+    cluster = old_cluster
+    workload = Sweep(tmp_path, {**SMALL, "rate": 2000, "count": 9}, seconds=3600).workload
+    job = cluster.run("submit", workload).stdout.split()[-1]
+
+    def confirmed() -> dict[str, int]:
+        return {
+            each["name"]: each["confirmed"] for each in cluster.status()["streams"] if job in each["name"]
+        }
+
+    def await_progress() -> None:
+        wait_until(lambda: len(confirmed()) == 9)
+        before = confirmed()
+        wait_until(lambda: sum(rounds > before[name] for name, rounds in confirmed().items()) == 9)
+
+    await_progress()
+    for node in range(3):
+        upgrade(cluster, node)
+        write(cluster, f"after-{node}", 1)
+        await_progress()
+    for node in range(3):
+        check(cluster, f"after-{node}", 1)
+    cluster.run("job", "cancel", job)
+    cluster.run("job", "wait", job, check=False)
+    cluster.run("job", "fetch", job, "--out", tmp_path / "fetched")
+    report = json.loads((tmp_path / "fetched" / "report.json").read_text())
+    assert (report["wrong"], report["missing"], report["failures"]) == (0, 0, [])
+    assert report["delivered"] == report["acknowledged"] > 0
 
 
 @pytest.mark.parametrize("commit", ["843e18f", "c689fd7a"])
