@@ -16,7 +16,7 @@ struct SharedThreads {
   SharedThreads() = default;
   explicit SharedThreads(Loop& loop) : streams(loop), ticks(loop), reference(loop) {}
 
-  RunWorkers streams{kMostStreams};
+  RunWorkers streams{kMostStreams, Workers::Priority::kClockedForJobs};
   Workers ticks{"ticks", 2};
   Workers reference{"reference", 1, Workers::Priority::kLow};
   UsersGapThreads gaps;

@@ -14,7 +14,7 @@ inline size_t calls_at_once(size_t streams) {
 
 /// The threads that all streams of a run share.
 struct RunWorkers {
-  explicit RunWorkers(size_t streams);
+  explicit RunWorkers(size_t streams, Workers::Priority of_clocked = Workers::Priority::kClocked);
   explicit RunWorkers(Loop& loop) : clocked(loop), prompt(loop), unclocked(loop), blocking(loop) {}
 
   void stop();

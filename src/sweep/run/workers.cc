@@ -19,9 +19,11 @@ namespace {
 /// Each tick adds half of itself to a round's lag, twice. journal/decisions/sweep-threads.md has the cost of
 /// others.
 constexpr Duration kTick = std::chrono::microseconds(500);
+/// A job's rounds wait for a long turn of its client's loop anyway. See journal/decisions/longer-turns.md.
+constexpr Duration kTickForJobs = 2 * kTick;
 constexpr Duration kLate = std::chrono::milliseconds(3);
 /// A thread that is awake anyway calls for help sooner.
-constexpr Duration kBacklog = 2 * kTick;
+constexpr int kTicksOfBacklog = 2;
 constexpr Duration kLateIfPrompt = std::chrono::microseconds(300);
 constexpr Time kNever = Time::max();
 
@@ -50,7 +52,9 @@ void Workers::Sleeper::wait() {
 }
 
 Workers::Workers(const char* name, size_t threads, Priority priority)
-    : tick_(priority == Priority::kPrompt ? Duration(1) : kTick),
+    : tick_(priority == Priority::kPrompt           ? Duration(1)
+            : priority == Priority::kClockedForJobs ? kTickForJobs
+                                                    : kTick),
       late_(priority == Priority::kPrompt ? kLateIfPrompt : kLate),
       sleepers_(threads) {
   try {
@@ -58,10 +62,10 @@ Workers::Workers(const char* name, size_t threads, Priority priority)
       threads_.emplace_back([this, &sleeper, name, priority] {
         pthread_setname_np(pthread_self(), name);
         if (priority == Priority::kLow) set_thread_rank(ThreadRank::kBackground);
-        if (priority <= Priority::kClocked) set_thread_rank(ThreadRank::kAnswers);
+        if (priority < Priority::kNormal) set_thread_rank(ThreadRank::kAnswers);
         // By default an alarm may be 50 us late.
         if (priority == Priority::kPrompt) prctl(PR_SET_TIMERSLACK, 1UL);
-        StallLog stalls = priority <= Priority::kClocked ? StallLog() : StallLog(Duration());
+        StallLog stalls = priority < Priority::kNormal ? StallLog() : StallLog(Duration());
         work(sleeper, stalls);
       });
     }
@@ -141,8 +145,9 @@ void Workers::work(Sleeper& self, StallLog& stalls) {
     tasks_.pop_back();
     // This task may take long, so the next must have a thread that will come for it.
     const bool needs_help =
-        !tasks_.empty() && (tasks_.front().due + std::min(late_, kBacklog) < now ||
-                            next_look_.load() > std::max(tasks_.front().due, now) + tick_);
+        !tasks_.empty() &&
+        (tasks_.front().due + std::min(late_, kTicksOfBacklog * std::max(tick_, kTick)) < now ||
+         next_look_.load() > std::max(tasks_.front().due, now) + tick_);
     lock.unlock();
     if (needs_help) ring();
     stalls.begin(std::max(timed.due, std::exchange(last_start, now)));

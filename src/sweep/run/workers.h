@@ -23,8 +23,9 @@ class StallLog;
 class Workers {
  public:
   enum class Priority : uint8_t {
-    kPrompt,   ///< There are no ticks: each task has a wake-up at its own time.
-    kClocked,  ///< Its threads get a core before those that compute.
+    kPrompt,          ///< There are no ticks: each task has a wake-up at its own time.
+    kClocked,         ///< Its threads get a core before those that compute.
+    kClockedForJobs,  ///< The same, with longer ticks.
     kNormal,
     kLow,
   };
