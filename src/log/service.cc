@@ -14,6 +14,8 @@
 namespace seamgrid::roundlog {
 namespace {
 
+constexpr Duration kQuickWrite = std::chrono::milliseconds(2);
+
 /// Of a peer's message about one stream.
 template <class Message>
 Token token_of(const Message& message) {
@@ -35,7 +37,9 @@ class Service::State {
         host(service_host),
         store(options, disk,
               {.after_disk = [this] { after_disk(); },
-               .on_failure = [this](const std::string& reason) { host.on_disk_failure(failure = reason); }}),
+               .on_failure = [this](const std::string& reason) { host.on_disk_failure(failure = reason); },
+               // A pause would hide a slow disk from `health`.
+               .may_pause = [this] { return health.write_time() < kQuickWrite; }}),
         reclaimer(options, store),
         scrubber(options, store, host.now()),
         peers(options, store, host,

@@ -7,6 +7,7 @@
 #include "node/tail_limit.h"
 #include "protocol/envelope.h"
 #include "protocol/model_pieces.h"
+#include "runtime/turn_clock.h"
 
 namespace seamgrid {
 
@@ -27,9 +28,9 @@ class Channel {
   void send(const Message& message) {
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (!connection_) return;
-    if (pending_bytes() == 0) {
+    if (!std::exchange(is_flush_due_, true)) {
       loop_.defer([this, alive = std::weak_ptr(alive_)] {
-        if (!alive.expired()) flush();
+        if (!alive.expired()) is_flush_due_ = false, flush();
       });
     }
     spoke_ = true;
@@ -38,6 +39,16 @@ class Channel {
     }
     answers_.seal(pending_);
     wire::encode<wire::FromNode>(message, pending_);
+  }
+
+  /// Saves a packet, if the disk is about to release answers: it leaves with whatever is sent next, or else
+  /// in the next turn. Only for a loop on a clock, which that doesn't wake.
+  void send_with_next(const wire::Ping& ping) {
+    if (!connection_ || pending_bytes() != 0) return send(ping);
+    wire::encode<wire::FromNode>(ping, pending_);
+    spoke_ = true;
+    if (!flush_timer_) flush_timer_ = loop_.make_timer([this] { flush(); });
+    flush_timer_->set(loop_.now() + TurnClock::kLongestPeriod);
   }
 
   /// From now on the usual answers to appends travel in envelopes.
@@ -84,7 +95,7 @@ class Channel {
   void flush() {
     answers_.seal(pending_);
     traffic_.bytes_to_clients += pending_.size();
-    if (connection_) connection_->send(pending_);
+    if (connection_ && pending_.size() != 0) connection_->send(pending_);
   }
 
   void when_written(std::function<void()> action) {
@@ -121,6 +132,8 @@ class Channel {
   size_t model_bytes_ = 0;
   TailLimit tails_;
   RepeatLimit repeats_;
+  std::unique_ptr<Timer> flush_timer_;
+  bool is_flush_due_ = false;
   bool uses_envelopes_ = false;
   bool spoke_ = false;
   bool awaiting_room_ = false;

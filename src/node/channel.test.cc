@@ -76,6 +76,54 @@ TEST(Channel, HoldsBackCorrectionsUntilItsBacklogIsWritten) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST(Channel, SendsAWaitingPingWithTheNextMessageOrSoonByItself) {
+  AsioLoop loop;
+  Traffic traffic;
+  const auto connection = std::make_shared<SlowConnection>();
+  Channel channel(loop, traffic, connection, [] {});
+  const auto take_turn = [&] {
+    loop.defer([&] { loop.stop(); });
+    loop.run();
+  };
+  channel.send_with_next({});
+  EXPECT_TRUE(connection->frames.empty());
+  channel.send(wire::Saved{});
+  take_turn();
+  ASSERT_EQ(connection->frames.size(), 2);
+  EXPECT_TRUE(std::holds_alternative<wire::Ping>(wire::decode<wire::FromNode>(connection->frames.front())));
+
+  channel.send_with_next({});
+  for (const Time deadline = Clock::now() + std::chrono::seconds(20);
+       connection->frames.size() < 3 && Clock::now() < deadline;)
+    take_turn();
+  EXPECT_EQ(connection->frames.size(), 3);
+}
+
+TEST(Channel, KeepsAnEnvelopeOfAnswersInItsPlace) {
+  AsioLoop loop;
+  Traffic traffic;
+  const auto connection = std::make_shared<SlowConnection>();
+  Channel channel(loop, traffic, connection, [] {});
+  const auto answer = [&](StreamId stream, bool counts) {
+    channel.send(roundlog::Reply{stream, {}, roundlog::Appended{.counts = counts, .held_hash = 0}});
+  };
+  answer(0, true);
+  channel.use_envelopes();
+  for (const StreamId stream : {1, 2, 3, 4, 5}) answer(stream, stream != 3);
+  loop.defer([&] { loop.stop(); });
+  loop.run();
+
+  std::vector<std::vector<StreamId>> frames;
+  for (const Bytes& frame : connection->frames) {
+    frames.emplace_back();
+    wire::read_frame_from_node(frame, [&](const wire::FromNode& message) {
+      frames.back().push_back(std::get<roundlog::Reply>(message).stream);
+    });
+  }
+  EXPECT_EQ(frames, (std::vector<std::vector<StreamId>>{{0}, {1, 2}, {3}, {4, 5}}));
+  EXPECT_FALSE(wire::is_envelope(connection->frames.front()));
+}
+
 TEST(Channel, QueuesEachCursorOnceOnABusyLink) {
   AsioLoop loop;
   Traffic traffic;

@@ -83,7 +83,8 @@ class Node::State final : roundlog::Host {
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
                [this] { for_sessions(&Session::on_members_changed); },
-               catalog_was_current_},
+               catalog_was_current_,
+               has_long_turns_},
         listener_(machine.listen(
             [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); })),
         disk_gauge_(machine, std::bind_front(&State::on_free_disk, this)),
@@ -117,9 +118,14 @@ class Node::State final : roundlog::Host {
   Time now() const override { return loop_.now(); }
 
   void defer(const Loop::Task& task) override {
-    loop_.defer([task, alive = std::weak_ptr(alive_)] {
-      if (!alive.expired()) task();
-    });
+    const auto at_turns_end = [&loop = loop_, task, alive = std::weak_ptr(alive_)] {
+      loop.defer([task, alive] {
+        if (!alive.expired()) task();
+      });
+    };
+    // An interlude runs no posted task. So the frame that must follow a synced one is the next turn's, and
+    // not an empty one with a sync of its own. See journal/decisions/longer-turns.md.
+    has_long_turns_ ? loop_.post(at_turns_end) : at_turns_end();
   }
 
   void send_to_client(roundlog::ClientId client, const roundlog::Reply& reply) override {
@@ -383,7 +389,9 @@ class Node::State final : roundlog::Host {
       SocketThreads* const threads = machine_.threads_for_sockets();
       for (const auto& [id, session] : sessions_) session->tick(now, threads);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
-      machine_.set_least_period(turn_clock_.period(now, streams_.count_in_use()));
+      const Duration period = turn_clock_.period(now, streams_.count_in_use());
+      machine_.set_least_period(period);
+      has_long_turns_ = period > TurnClock::kLongestPeriod;
       note_longest_turn(now);
       moves_.review(now);
       inform_control_plane();
@@ -559,6 +567,7 @@ class Node::State final : roundlog::Host {
   uint64_t ticks_ = 0;
   uint64_t journal_room_ = UINT64_MAX;
   bool is_at_reserve_ = false;
+  bool has_long_turns_ = false;
   uint64_t recovery_base_ = 0;
   std::pair<uint64_t, uint64_t> followed_;  // The last catalog's revision, and its origin.
   std::optional<uint64_t> first_revision_;  // That this run read from the cluster.

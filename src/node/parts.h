@@ -42,6 +42,8 @@ struct Parts {
   /// Until the node has heard from etcd, its saved catalog may be another cluster's. A client takes one
   /// node's word that a stream has gone, so the node doesn't give it before then.
   const bool& catalog_was_current;
+  /// Its loop turns slowly, since it is busy and all its streams `may_wait_long`.
+  const bool& has_long_turns;
 
   /// The saved catalog may be from before a certificate was revoked, or issued. Clients try again.
   bool turns_clients_away() const { return !cluster.credentials.empty() && !catalog_was_current; }

@@ -121,7 +121,10 @@ void Session::receive(Arrival& arrival) {
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
-  if (arrival.was_in_envelope) channel_.use_envelopes();
+  if (arrival.was_in_envelope) {
+    channel_.use_envelopes();
+    has_appended_ = true;
+  }
   if (is_stranger_ && !std::holds_alternative<roundlog::PeerMessage>(message) &&
       !std::holds_alternative<wire::Ping>(message))
     return;
@@ -260,7 +263,11 @@ void Session::handle(const wire::Hello& hello) {
   peer_ && peer_->has_returned() ? parts_.announce_return() : on_members_changed();
 }
 
-void Session::handle(const wire::Ping& ping) { channel_.send(wire::Ping{ping.unasked, parts_.gauge.load()}); }
+void Session::handle(const wire::Ping& ping) {
+  const wire::Ping answer{ping.unasked, parts_.gauge.load()};
+  const bool may_wait = std::exchange(has_appended_, false) && parts_.has_long_turns;
+  may_wait ? channel_.send_with_next(answer) : channel_.send(answer);
+}
 
 void Session::handle(wire::Request& request) {
   if (auto* const put = std::get_if<wire::PutModel>(&request.body)) {

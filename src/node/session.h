@@ -78,6 +78,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
   bool heard_ = false;           ///< Since the last sign of life was due.
+  bool has_appended_ = false;    ///< Since its last ping.
   bool had_frame_ = false;       ///< Since the last tick.
   uint64_t received_bytes_ = 0;  ///< As of the last tick.
   int busy_ticks_ = 0;           ///< In a row. They stop at the number that makes it move.

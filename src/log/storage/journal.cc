@@ -96,7 +96,7 @@ void Journal::finish_write(const std::string& error) {
   synced_frame_++;
   const Milestone synced{writing_to_, synced_frame_};
   const auto actions = std::exchange(after_written_, {});
-  submit();
+  if (open_->size() != 0 || !handlers_.may_pause || !handlers_.may_pause()) submit();
   // Invariant: the witness has a frame before anyone is told what that holds, which is once it is followed.
   // It names no later one, since damage to the last frame is no rollback. A run's first stands for those of
   // earlier runs.

@@ -35,6 +35,9 @@ class Journal {
   struct Handlers {
     std::function<void()> on_synced;  ///< After those who waited for the frame.
     std::function<void(const std::string& reason)> on_failure;
+    /// If it says so after a sync, a frame without records isn't started until the next `submit`, and may get
+    /// some by then. It may be null.
+    std::function<bool()> may_pause;
   };
 
   /// It goes on in a new segment, so that it never writes near a torn frame. That starts with the

@@ -17,6 +17,7 @@ class Store {
   struct Handlers {
     std::function<void()> after_disk;  ///< The disk has finished something, and the store has acted on it.
     std::function<void(const std::string& reason)> on_failure;
+    std::function<bool()> may_pause;  ///< See `Journal::Handlers`. A `flush` must follow `after_disk`.
   };
 
   /// An entry that was written again because its read failed.
