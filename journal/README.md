@@ -28,6 +28,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A device's measurements](decisions/device.md)
 - [Early corrections, and fewer messages](decisions/early-corrections.md)
 - [The rule `ensemble`](decisions/ensemble.md)
+- [Envelopes](decisions/envelopes.md)
 - [Drawing a circuit's noise exactly](decisions/exact-noise.md)
 - [The second generator, codec and checker](decisions/fast-generator.md)
 - [Splitting missed the few faults that defeat a rule](decisions/few-faults.md)
