@@ -62,6 +62,7 @@ class Job {
   /// The first's generator and host can't connect to the second node, though its client can.
   std::set<std::pair<NodeId, NodeId>> closed_ports;
   std::function<bool(const StripeMail&)> loses_mail;
+  std::map<NodeId, Duration> late_clocks;  ///< Its streams' clocks start so much after the run's.
   /// It fails, which is otherwise a violation.
   bool may_fail = false;
 

@@ -290,7 +290,7 @@ void WatchedShare::start(Time time) {
     for (uint32_t index = 0; Stream & stream : job_.streams())
       stream.opened_at = time + job_.planned().stagger(index++);
   }
-  RunShare::start(time);
+  RunShare::start(time + job_.late_clocks[generator_]);
 }
 
 void WatchedShare::on_progress(const JobProgress& progress) {

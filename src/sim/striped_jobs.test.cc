@@ -136,6 +136,25 @@ TEST(StripedJob, KeepsUpThoughItsJoinerAndAGeneratorNeverReachEachOther) {
   for (const auto& spell : row.at("late")) EXPECT_LE(spell.at(1), cut_s + 5);
 }
 
+TEST(StripedJob, KeepsOneClockThoughItsMachinesDisagree) {
+  Striped striped(Striped::endless(4));
+  for (const NodeId node : striped.cluster.nodes()) striped.job.late_clocks[node] = 300ms * node;
+  const auto lag = striped.finish().at("lag_ms");
+  EXPECT_GT(lag.at("p50"), 0.1);
+  EXPECT_LE(lag.at("max"), 50);
+}
+
+TEST(StripedJob, HidesNoLagBehindAJoinerWhoseClockIsLate) {
+  Striped striped(Striped::endless(4));
+  // So no generator learns the joiner's clock before it starts.
+  striped.job.loses_mail = [&](const StripeMail&) {
+    return striped.job.streams()[1].checker.acknowledged().round == 0;
+  };
+  striped.cluster.await(10s, "a joiner", [&] { return striped.job.streams()[0].generator.has_value(); });
+  striped.job.late_clocks[striped.joiner()] = 2s;
+  EXPECT_GE(striped.finish().at("lag_ms").at("p50"), 1000);
+}
+
 TEST(StripedJob, ReadsAgainWhatANewJoinerLacks) {
   Striped striped(Striped::in_shots(200));
   striped.await_rounds(1500);

@@ -70,6 +70,7 @@ void RunShare::start(Time time) {
   const std::optional<double>& seconds = run_->plan.seconds;
   const auto before = std::exchange(
       clock_, RunClock{time, seconds ? std::optional(time + from_seconds(*seconds)) : std::nullopt});
+  if (!before) clock_known_at_ = ticker_.now();
   lock.unlock();
   if (before && before->start != time) let_go();
 }
@@ -234,6 +235,8 @@ void RunShare::on_stripe_mail(NodeId from, StripeMail mail) {
     count = run_->streams[mail.head].plan.striping->substreams;
     if (const auto* word = std::get_if<JoinerWord>(&mail.message); word && word->wanted.size() != count)
       throw Error("a joiner's word has other substreams than the plan");
+    if (const auto* word = std::get_if<JoinerWord>(&mail.message))
+      joiners_clocks_[mail.head].on_word(*word, ticker_.now());
     heads_words_[mail.head] = {from, mail.message};
   }
   std::vector<std::shared_ptr<Held>> readers;
@@ -342,13 +345,23 @@ void RunShare::hurry() {
   if (!moving.empty()) ticker_.post_at(ticker_.now() + kHurriedTick, [this] { hurry(); });
 }
 
+std::optional<RunClock> RunShare::clock_of(uint32_t index) {
+  const StreamPlan& plan = run_->streams[index].plan;
+  if (!clock_ || !plan.entry.rate) return clock_;
+  const RunClock own = clock_->staggered(run_->stagger(index));
+  if (!plan.striping) return own;
+  const JoinersClock& joiners = joiners_clocks_[run_->places[index].head];
+  if (plan.substream && !joiners.is_known() && ticker_.now() < clock_known_at_ + JoinersClock::kLongestWait)
+    return std::nullopt;
+  return joiners.correct(own);
+}
+
 void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   const std::lock_guard tending(held->tending);
   HeldStream& stream = held->stream;
   std::unique_lock lock(mutex_);
   if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
-  std::optional<RunClock> clock = clock_;
-  if (clock && run_->streams[index].plan.entry.rate) clock = clock->staggered(run_->stagger(index));
+  const std::optional<RunClock> clock = clock_of(index);
   const auto [leeway, is_released, is_leaving] =
       std::tuple(held->leeway, std::exchange(held->is_released, false), held->is_leaving);
   if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));

@@ -6,6 +6,7 @@
 #include "job/streams/share.h"
 #include "job/streams/shared_threads.h"
 #include "job/streams/stream_access.h"
+#include "job/stripes/joiners_clock.h"
 #include "runtime/alarms.h"
 #include "sweep/check/reference_sampler.h"
 
@@ -80,6 +81,8 @@ class RunShare : public Share {
   static Blob spare_baton(Held& held, size_t streams, Time now);
   // These need the lock.
   void add_stream(const StreamRecord& stream, std::optional<Time> last_progress);
+  /// Nothing while the stream must wait for it.
+  std::optional<RunClock> clock_of(uint32_t index);
   void set_moving(uint32_t index);
   /// Of the streams whose points have a `max_errors` to meet.
   void set_leeways(Time now);
@@ -110,6 +113,7 @@ class RunShare : public Share {
   Time heard_at_;
   StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
   std::optional<RunClock> clock_;
+  Time clock_known_at_;
   std::map<uint32_t, std::shared_ptr<Held>> streams_;
   // Invariant: these three have only streams of `streams_`, and the first has all.
   std::map<uint32_t, Spell> spells_;
@@ -124,6 +128,7 @@ class RunShare : public Share {
   SendStripeMail send_stripe_mail_;
   /// By head, the last word or the end that was told, and by whom. A substream that comes here starts by it.
   std::map<uint32_t, std::pair<NodeId, StripeMail::Message>> heads_words_;
+  std::map<uint32_t, JoinersClock> joiners_clocks_;  ///< By head.
   bool is_hurrying_ = false;
 
   std::optional<ReferenceSampler> sampler_;  ///< None on a loop, since it goes by CPU time.

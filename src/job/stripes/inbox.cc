@@ -9,7 +9,7 @@ Inbox::Inbox(const StripeLayout& layout, Round from, uint64_t joiner)
   for (uint32_t i = 0; i < sources_.size(); ++i) sources_[i].wanted.from = layout.next_round_of(i, from);
 }
 
-bool Inbox::add(SubstreamNews news) {
+bool Inbox::add(SubstreamNews news, Time now) {
   if (news.substream >= sources_.size()) throw Error("there is no substream {}", news.substream);
   Source& source = sources_[news.substream];
   source.first_unsaved = std::max(source.first_unsaved, news.first_unsaved);
@@ -21,6 +21,7 @@ bool Inbox::add(SubstreamNews news) {
     has_gap |= segment.extent.first.round > wanted;
     if (segment.extent.first.round != wanted || wanted == layout_.end) continue;
     wanted = layout_.next_round_of(news.substream, segment.end());
+    segment.arrived = now;
     source.segments.push_back(std::move(segment));
   }
   // News that was sent before the last ask was heard has the same gap.
@@ -39,8 +40,8 @@ std::optional<SegmentFindings> Inbox::take_next() {
   return segment;
 }
 
-JoinerWord Inbox::word(Round saved) const {
-  JoinerWord word{joiner_, saved};
+JoinerWord Inbox::word(Round saved, Duration age) const {
+  JoinerWord word{joiner_, saved, {}, age.count()};
   for (const Source& source : sources_) word.wanted.push_back(source.wanted);
   return word;
 }

@@ -15,11 +15,11 @@ class Inbox {
   Inbox(const StripeLayout& layout, Round from, uint64_t joiner);
 
   /// Returns whether its sender should be told at once what is wanted.
-  bool add(SubstreamNews news);
+  bool add(SubstreamNews news, Time now);
   /// Those of the next segment, if they have come.
   std::optional<SegmentFindings> take_next();
 
-  JoinerWord word(Round saved) const;
+  JoinerWord word(Round saved, Duration age) const;
   /// The first round that isn't known to be saved in the substream that owns it.
   Round joint_end() const;
   /// Why some substream can't go on, or "".

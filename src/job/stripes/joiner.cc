@@ -48,14 +48,15 @@ void Joiner::start(Time now, const RunClock& clock) {
   const std::lock_guard lock(mutex_);
   saved_ = saved_round;
   inbox_.emplace(StripeLayout{*plan_.striping, schedule_->planned_end()}, resumed_at_, spell);
-  send_(std::nullopt, inbox_->word(saved_));
+  send_(std::nullopt, inbox_->word(saved_, workers_.now() - clock_->times().start));
   spoke_at_ = now;
 }
 
 bool Joiner::on_stripe_message(NodeId from, StripeMail::Message message) {
   const std::lock_guard lock(mutex_);
   if (!inbox_) return false;
-  if (inbox_->add(std::get<SubstreamNews>(std::move(message)))) send_(from, inbox_->word(saved_));
+  if (inbox_->add(std::get<SubstreamNews>(std::move(message)), workers_.now()))
+    send_(from, inbox_->word(saved_, workers_.now() - clock_->times().start));
   while (std::optional<SegmentFindings> segment = inbox_->take_next())
     accept(*std::move(segment), workers_.now());
   return false;
@@ -73,7 +74,11 @@ void Joiner::accept(SegmentFindings segment, Time now) {
   if (findings.fault.empty() && (findings.mistakes.size() != observable_words(plan_.device->model) ||
                                  segment.segment.window.end <= segment.segment.begin))
     findings.fault = "its findings are malformed";
-  date_segment(segment.segment, *clock_->rounds(), findings);
+  // Its generator's clock may be ahead of this one. It was due by the earlier, so no lag can hide between
+  // them.
+  const Round last = segment.extent.first.round + segment.segment.window.end - segment.segment.begin - 1;
+  const Duration ahead = clock_->rounds()->due(last) - (segment.arrived - Duration(segment.lag_ns));
+  date_segment(segment.segment, *plan_.clock(clock_->times().start - std::max(ahead, Duration())), findings);
   checker_->accept(findings);
 }
 
@@ -89,7 +94,7 @@ void Joiner::step(Time now) {
   std::unique_lock lock(mutex_);
   if (is_saved && confirmed_at_ != Time()) saved_ = confirmed_;
   if (now >= spoke_at_ + JobPolicy::kJoinerSpeaksEvery) {
-    send_(std::nullopt, inbox_->word(saved_));
+    send_(std::nullopt, inbox_->word(saved_, workers_.now() - clock_->times().start));
     spoke_at_ = now;
   }
   if (failure_.empty()) failure_ = inbox_->failure();

@@ -70,9 +70,9 @@ Round Outbox::add(const Findings& findings) {
   if (failure_.empty() && extent.first.round != next_)
     failure_ = fmt::format("a correction of round {} came when round {} was next", extent.first.round, next_);
   if (!failure_.empty()) return next_;
-  kept_.push_back({extent, findings.segments.empty() ? Segment() : findings.segments.front().segment,
-                   findings.fault, findings.carried_in, findings.carried_out, findings.mistakes,
-                   findings.defects, findings.multi_unit_defects});
+  const auto timed = findings.segments.empty() ? Findings::SegmentLag{} : findings.segments.front();
+  kept_.push_back({extent, timed.segment, findings.fault, findings.carried_in, findings.carried_out,
+                   findings.mistakes, findings.defects, findings.multi_unit_defects, timed.lag.count()});
   return next_ = layout_->next_round_of(substream_, kept_.back().end());
 }
 

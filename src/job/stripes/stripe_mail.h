@@ -5,12 +5,13 @@
 
 #include <variant>
 
+#include "base/clock.h"
 #include "catalog/catalog.h"
 #include "decode/schedule.h"
 
 namespace seamgrid {
 
-/// The `Findings` of one segment, without their times. They are the same whoever decodes and examines it.
+/// The `Findings` of one segment. But for their times, they are the same whoever decodes and examines it.
 struct SegmentFindings {
   Extent extent;
   Segment segment;
@@ -20,7 +21,9 @@ struct SegmentFindings {
   std::vector<uint64_t> mistakes;
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;
-  SG_FIELDS(extent, segment, fault, carried_in, carried_out, mistakes, defects, multi_unit_defects)
+  int64_t lag_ns = 0;  ///< When it was examined, by its generator's clock.
+  SG_FIELDS(extent, segment, fault, carried_in, carried_out, mistakes, defects, multi_unit_defects, lag_ns)
+  Time arrived;  ///< At the joiner.
 
   Round end() const { return extent.first.round + extent.rounds; }
 };
@@ -48,7 +51,8 @@ struct JoinerWord {
   uint64_t joiner = 0;  ///< It differs for each spell with the head, and is never 0.
   Round saved = 0;  ///< The head's cursor is there on a majority, so no joiner will want an earlier round.
   std::vector<Wanted> wanted;  ///< By substream.
-  SG_FIELDS(joiner, saved, wanted)
+  int64_t age_ns = 0;          ///< Of the stream's clock, as this was sent.
+  SG_FIELDS(joiner, saved, wanted, age_ns)
 };
 
 /// The head is done. It comes from the generators of the head's replicas, since the joiner has then gone.
