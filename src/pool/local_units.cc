@@ -66,6 +66,7 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
     queue.backlog += cost * order.boxes();
   }
   gang.unanswered = gang.entries.size();
+  backplane_.queue(priority).warm_up(queue.next_ticket, gang.entries.size());
   gang.stored = store_orders(std::move(orders), orders_);
   if (gang.stored.sheet && gang.stored.rounds) rounds_to_warm_ = gang.stored.rounds->size;
   if (queue.gangs.empty()) queue.last_moved = now;

@@ -12,9 +12,9 @@ namespace {
 using namespace pool::policy;
 
 // What a chain costs, in the time that one unit takes for a defect.
-constexpr double kDefectsForEachBox = 150;  ///< Handing it out and taking its answer.
-constexpr double kDefectsForTicks = 800;    ///< Waiting for neighbours, if time is cut.
-constexpr double kSliceWork = 1.3;          ///< For each defect, if time is cut.
+constexpr double kDefectsForEachBox = 90;  ///< Handing it out and taking its answer.
+constexpr double kDefectsForTicks = 800;   ///< Waiting for neighbours, if time is cut.
+constexpr double kSliceWork = 1.3;         ///< For each defect, if time is cut.
 /// The work of a grid, and the most of one unit on a window that outgrows its cache.
 constexpr double kGridWork = 1.2;
 constexpr double kUncachedWork = 2.5;

@@ -33,6 +33,7 @@ std::span<uint8_t> AnswerSheet::body(BoxIndex box) const {
 }
 
 void AnswerSheet::clear() const {
+  for (BoxIndex box = 0; box < boxes_; box++) fetch_for_writing(&head(box));
   unanswered().store(boxes_, std::memory_order_relaxed);
   for (BoxIndex box = 0; box < boxes_; box++) head(box).packed_bytes.store(0, std::memory_order_relaxed);
 }

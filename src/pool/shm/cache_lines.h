@@ -11,16 +11,19 @@ inline void fetch_for_reading(ByteView bytes) {
   for (size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
 }
 
-/// Starts taking bytes back from the caches of the cores that read them.
-inline void fetch_for_writing(ByteView bytes) {
-  for (size_t at = 0; at < bytes.size(); at += kCacheLine) {
+/// Starts taking a line back from the caches of the cores that read it. Stores leave a core in order, so
+/// their own misses hardly overlap.
+inline void fetch_for_writing(const void* line) {
 #ifdef __x86_64__
-    // The compiler would fetch them for reading, unless the whole program were built for newer processors.
-    asm volatile("prefetchw (%0)" : : "r"(&bytes[at]));
+  // The compiler would fetch it for reading, unless the whole program were built for newer processors.
+  asm volatile("prefetchw (%0)" : : "r"(line));
 #else
-    __builtin_prefetch(&bytes[at], 1);
+  __builtin_prefetch(line, 1);
 #endif
-  }
+}
+
+inline void fetch_for_writing(ByteView bytes) {
+  for (size_t at = 0; at < bytes.size(); at += kCacheLine) fetch_for_writing(&bytes[at]);
 }
 
 }  // namespace seamgrid::pool

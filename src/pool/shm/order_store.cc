@@ -40,6 +40,8 @@ OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
   for (const ByteView part : parts) size += part.size();
   const bool is_warm = warm_ && block_bits(warm_->size) == block_bits(size);
   if (const auto place = is_warm ? OrderPlace{std::exchange(warm_, {})->offset, size} : reserve(size)) {
+    constexpr uint64_t kMostFetchedBytes = 2048;  // Long copies have their own way.
+    if (size <= kMostFetchedBytes) fetch_for_writing(writable(*place));
     uint8_t* next = writable(*place).data();
     for (const ByteView part : parts) next = std::copy(part.begin(), part.end(), next);
     return *place;

@@ -1,9 +1,15 @@
 #include "pool/shm/work_queue.h"
 
+#include "pool/shm/cache_lines.h"
+
 namespace seamgrid::pool {
 
+void WorkQueue::warm_up(Ticket first, size_t entries) const {
+  // Workers poll the first.
+  for (size_t index = 1; index < entries; index++) fetch_for_writing(&entry(first + index));
+}
+
 void WorkQueue::push(Ticket first, std::span<const OrderPlace> gang) {
-  for (size_t index = 1; index < gang.size(); index++) __builtin_prefetch(&entry(first + index), 1);
   // The first comes last, so that a worker that sees it sees them all.
   for (size_t index = gang.size(); index-- != 0;) {
     Entry& written = entry(first + index);
