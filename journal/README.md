@@ -26,6 +26,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Delivery and failover](decisions/delivery.md)
 - [A device keeps one copy of its state](decisions/device-state.md)
 - [A device's measurements](decisions/device.md)
+- [Taking the pool off a window's path](decisions/direct-path.md)
 - [Early corrections, and fewer messages](decisions/early-corrections.md)
 - [The rule `ensemble`](decisions/ensemble.md)
 - [Envelopes](decisions/envelopes.md)
@@ -84,6 +85,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Soft input](decisions/soft-input.md)
 - [Which faults splitting heats together](decisions/splitting-parts.md)
 - [Rates too low to count](decisions/splitting.md)
+- [Chains whose units lack cores](decisions/stalled-chains.md)
 - [The rounds that a user states for a file](decisions/stated-rounds.md)
 - [Stragglers: stopped units, giant windows and cold memory](decisions/stragglers.md)
 - [Decoding one stream on many machines](decisions/striped-streams.md)
@@ -98,6 +100,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Upgrading under load](decisions/upgrade.md)
 - [What is counted of a compared rule](decisions/versus-items.md)
 - [Replacing the catalog's voters](decisions/voters.md)
+- [How long a parcel waits before another unit is woken](decisions/wake-ups.md)
 - [A wheel for old clusters](decisions/wheel.md)
 - [Whose shots a row of `stats.csv` has](decisions/whose-shots.md)
 - [Windows](decisions/windows.md)

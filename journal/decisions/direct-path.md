@@ -1,0 +1,57 @@
+# Taking the pool off a window's path
+
+**Problem.** One d=51 window's time per round was 1.2 to 1.6 times d=15's. A prototype on threads, with no pool, took 19, 15 and 9% less at 0.1, 0.3 and 0.5% noise, with the same edges.
+
+**Roofline.** On 16 physical cores, slices with no halos or letters would take 0.53, 0.62 and 0.70 of d=15's time. The prototype reached 1.08, 1.21 and 1.49.
+
+| Design | Verdict |
+|---|---|
+| A board of mailboxes for each attempt, as the prototype had | Settle-alone has no bound on its messages in flight, so it would need the rings too. Each queued grid would hold megabytes of cold memory. On paper. |
+| **Keep a ring for each pair of units, read it in place, and add slots for the answers** | Chosen. There is one path for both protocols, and a dead unit is handled as before. |
+
+## What each change gained
+
+A d=51 window's median, in µs a round, on a quiet virtual Zen 3 whose 32 threads behave like 16 cores. Three runs in turn, on 19, 23 and 24 units. Each row adds to those above it.
+
+| | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| 0.4.0 | 1.09, 1.12, 1.11 | 2.12, 2.16, 2.10 | 3.86, 3.91, 3.87 |
+| The kernel's fifth round | 1.10, 1.20, 1.05 | 2.24, 2.11, 2.12 | 4.05, 3.99, 3.83 |
+| A letter is copied once, not four times | 1.17, 1.19, 1.04 | 2.11, 2.18, 2.01 | 3.95, 3.79, 3.58 |
+| Boxes answer into slots, and only the last wakes the pool | 1.11, 1.11, 1.06 | 2.14, 2.13, 2.08 | 4.04, 3.94, 3.77 |
+| The rounds go to warm memory, and boxes fetch theirs at once | 1.11, 1.11, 1.12 | 2.09, 2.14, 2.09 | 3.87, 3.79, 3.82 |
+| [Chains give way](stalled-chains.md) | 1.12, 1.06, 1.08 | 2.16, 2.01, 2.10 | 4.00, 3.90, 3.82 |
+| That on 30 units | 1.13, 1.06, 1.07 | 2.13, 2.01, 1.88 | 3.99, 3.84, 3.57 |
+
+**No row's gain is beyond the noise.** These builds lacked the prefetch of a letter's reply, which 0.4.0 had and which is back.
+
+**Wrong guess:** that the pool took 45 µs of a window, as in older traces. Its last turn, which reads the last answers and joins them, took 6 to 14 µs in 0.4.0.
+And the prototype copied each window's rounds before it started its clock, reused its output's memory, and had 30 units. The product must copy the rounds to shared memory within its time.
+
+## Where the time goes now
+
+30 slices at 0.1%, in µs from the window's last round. Each mark is the first slice's and the last one's, in the median window.
+
+| Queued | Unpacked | Paired | A is grown | B is paired | B is grown | Peeled | Checked and packed | Answered | Delivered |
+|---|---|---|---|---|---|---|---|---|---|
+| 22 | 35 to 49 | 57 to 67 | 150 to 152 | 182 to 194 | 286 to 290 | 290 to 296 | 291 to 327 | 300 to 333 | 342 |
+
+So the pool has 31 µs, of which 22 come before the first box. Its stores to lines that units held are now fetched together, and so are the junction's edges, which we suspect of making one slice the last to finish.
+The 54 strides take 180 µs, and only more whole cores shorten those.
+
+These lost, on 30 slices, in six runs each on a host that moved one run by 10%. Their medians are over the unchanged one's, which was 1.22 µs a round at 0.1%.
+
+| Change | Time |
+|---|---|
+| The pool's thread pauses between looks, and makes no system call | 1.11 |
+| Boxes pause two or three times as long between polls; no longer in a long wait | 1.06; 0.98 |
+| A letter's first line is fetched for writing with the others | 1.07 |
+| The writer owns the next letter's lines in advance, and the reader fetches only the first | 1.01 |
+| Even cuts, not cuts by the units' speeds | 1.02 |
+| 19 slices; 24 | 0.99; 0.96. So the planner now takes 24. |
+
+## Not built: slices that start as their rounds come
+
+The prototype took 29, 66 and 126 µs off the time from a window's last round so, with a round arriving in each microsecond. A node gets rounds in batches, which at that clock hold a window or more.
+At a slower clock, 24 units would poll for as long as the window lasts, to take a tenth of a millisecond off a lag of 1.8 ms or more. [Legs](legs.md) already start the long windows early.
+`bench distance --json` gives the time from the last round as `from_last_round_p50_us`.
