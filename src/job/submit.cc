@@ -115,8 +115,11 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   ClusterStatus before = cluster.status();
   // Only nodes with empty disks have answered, which know neither the version nor the members.
   if (before.catalog.revision == 0) before.catalog = cluster.change(NoChange{});
-  for (const StreamEntry& entry : workload.entries)
+  for (const StreamEntry& entry : workload.entries) {
     check_cluster_knows_rule(before.catalog.version, static_cast<uint8_t>(entry.rule));
+    for (const Rule rule : entry.compare_with)
+      check_cluster_knows_rule(before.catalog.version, static_cast<uint8_t>(rule));
+  }
   const Caller caller = caller_at(before);
   std::string owner = caller.user;
   PriorRuns prior = basis.results.empty() ? PriorRuns() : PriorRuns::read(basis.results);

@@ -141,6 +141,7 @@ Json run_record(const Workload& workload, const RunOrigin& origin, const std::ve
           {"versions",
            {{"seamgrid", SEAMGRID_VERSION},
             {"rule", kRuleVersion},
+            {"newest_rule", kHighestModelVersion},
             {"generator", kGeneratorVersion},
             {"stim", origin.stim_version}}},
           {"entries", std::move(listed)}};

@@ -161,8 +161,18 @@ void multiply_by_circuits(std::vector<StreamEntry>& entries, const TomlTable& ta
     vary(choices(*p_wait),
          [](ModularCircuit& circuit, const TomlValue& value) { circuit.p_wait = value.number(0, 0.75); });
   }
+  if (const auto every = table.find("link_every")) {
+    vary(choices(*every),
+         [](ModularCircuit& circuit, const TomlValue& value) { circuit.link_every = value.integer(1, 100); });
+  }
+  if (const auto loss = table.find("p_link_loss")) {
+    vary(choices(*loss),
+         [](ModularCircuit& circuit, const TomlValue& value) { circuit.p_link_loss = value.number(0, 0.9); });
+  }
   vary(choices(table.at("rounds_per_shot")), [](ModularCircuit& circuit, const TomlValue& value) {
     circuit.shot_length = read_shot_length(value, {{"d", circuit.distance}});
+    if (circuit.shot_length == kEndless && circuit.period() != 1)
+      value.fail("can't be 0 with slow links; give the shots a length, which may be millions of rounds");
   });
 }
 
@@ -222,7 +232,7 @@ Path read_decoder_dem(const TomlTable& table, const Path& folder) {
 void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table, const Path& folder) {
   const bool is_circuit = table.find("circuit").has_value();
   for (const char* key : {"distance", "modules", "p_bulk", "p_seam", "basis", "noise", "seam", "p_wait",
-                          is_circuit ? "dem" : "circuit"}) {
+                          "link_every", "p_link_loss", is_circuit ? "dem" : "circuit"}) {
     if (const auto value = table.find(key)) value->fail("can't go with a Stim file, which fixes the model");
   }
   const StreamEntry common = entries.at(0);
@@ -398,6 +408,8 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "noise",
                                          "seam",
                                          "p_wait",
+                                         "link_every",
+                                         "p_link_loss",
                                          "logged",
                                          "gaps",
                                          "estimator",
