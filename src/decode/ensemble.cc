@@ -5,6 +5,7 @@
 #include "decode/ensemble/trials.h"
 #include "decode/interruption.h"
 #include "decode/segment_steps.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -188,9 +189,13 @@ RoundsView Ensemble::refine(const KernelModel& model, Kernel& kernel, size_t ind
   State& state = *state_;
   state.slab = window;
   if (window.shot_length != kEndless) state.slab.end = std::min(window.end, window.shot_length);
+  state.results.clear();
+  if (merges_dead_checks(model.model()) && model.bundles(state.slab)->outweigh_trials) {
+    kernel.append_edges(index, window.begin, window.end, state.results);
+    return state.results;
+  }
   const std::shared_ptr<const Graph> graph = model.ensemble_graphs().find(model, state.slab);
   state.graph = graph.get();
-  state.results.clear();
   for (size_t first = 0; first < window.rounds(); first += state.slab.rounds()) {
     state.result.clear();
     kernel.append_edges(index, window.begin + first, state.slab.end + first, state.result);

@@ -10,6 +10,7 @@
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
 #include "model/erasures.h"
+#include "model/revised.h"
 
 namespace seamgrid {
 
@@ -19,8 +20,8 @@ bool FlatShots::suit(const KernelModel& model, Round shot_length) {
   constexpr uint64_t kMostEdges = 16 * kMostDetectors;
   const Model& graph = model.model();
   if (!graph.suits_kernel() || graph.steering() != Steering::kNone || has_likely_edges(graph) ||
-      has_erasures(graph) || shot_length == kEndless || shot_length > kMostDetectors ||
-      segment_at(graph.windowing(), shot_length, 0).end != shot_length)
+      has_erasures(graph) || merges_dead_checks(graph) || shot_length == kEndless ||
+      shot_length > kMostDetectors || segment_at(graph.windowing(), shot_length, 0).end != shot_length)
     return false;
   uint64_t edges = 0;
   for (Round round = 0; round < shot_length; round++) edges += graph.kind(round, shot_length).edges.size();

@@ -77,6 +77,8 @@ class Kernel final : public HalfPassRunner {
   std::unique_ptr<matching::OnKernel> matcher_;  ///< Null until a batch matches.
   bool matches_ = false;
   bool by_costs_ = false;
+  const KernelModel* merging_ = nullptr;  ///< The batch's model, if that merges dead checks.
+  std::vector<PlacedBundles> bundles_;
   Observer observer_;
   std::function<void(kernel::State&)> prepare_;
   std::function<void(const HalfPass&)> prepare_half_pass_;

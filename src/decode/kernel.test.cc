@@ -16,6 +16,7 @@
 #include "model/fixtures.testing.h"
 #include "model/hubs.h"
 #include "model/limits.h"
+#include "model/revised.h"
 #include "rounds/sample.testing.h"
 
 namespace seamgrid {
@@ -49,6 +50,7 @@ struct ChainOptions {
       1;               ///< For each edge of the first chain: how many of the second's share an error with it.
   uint32_t delay = 0;  ///< The most rounds between those.
   uint32_t herald_delay = 0;  ///< The rounds from an edge to its heralds.
+  uint32_t dead = 0;          ///< Checks, of either chain.
 };
 
 /// Two repetition codes in a loop, with coordinates and random probabilities.
@@ -78,6 +80,12 @@ std::string chains_dem(const ChainOptions& options, Random& random) {
       onward += fmt::format("error({}) {} ^ {}\n", chance() / options.backers, link(0, i),
                             link(1, (i + b * 3) % length, random() % (options.delay + 1)));
     }
+  }
+  for (uint32_t i = 0; i < options.dead; i++) {
+    const uint32_t check = (i == 0 ? 0 : random()) % (2 * length);
+    onward += fmt::format("error(0.5) D{} D{}\n", check, size + check);
+    onward +=
+        fmt::format("error({}) D{} D{}\n", chance(), check, size + check + (check % length == 0 ? 1 : -1));
   }
   const std::string shift = fmt::format("shift_detectors(0, 0, 1) {}\n", size);
   std::string dem = "repeat 24 {\n" + round + onward + shift + "}\n";
@@ -180,7 +188,7 @@ class KernelTest : public testing::Test {
   /// Some windows of sampled shots of any allowed length, and of arbitrary defects.
   void expect_reference_on_shots(const std::string& dem, int shots, Random& random) {
     NoisyModel noisy = compile_noisy_model(dem, "test");
-    noisy.model = with_version(noisy.model, version);
+    if (version != kOwnVersion) noisy.model = with_version(noisy.model, version);
     const Models models = for_each_set(noisy.model);
     const Folding& folding = noisy.model.folding();
     const kernel::Tables& tables = models[0].kernel_tables();
@@ -205,6 +213,7 @@ class KernelTest : public testing::Test {
 
   Kernel kernel;
   Ensemble ensemble;
+  static constexpr uint32_t kOwnVersion = 0;
   uint32_t version = kModelVersion;  ///< `expect_reference_on_shots` gives it to every model.
   int ensemble_one_in = 1;           ///< Its reference takes up to a hundred times as long as the others.
   int comparisons = 0;
@@ -316,9 +325,22 @@ TEST_F(KernelTest, MatchesTheReferenceWithADeadCheck) {
     error(0.03) D2 D5
     shift_detectors 3
   })";
-  ASSERT_EQ(compile_model(dem, "dead").version(), kRevisedVersion);
+  ASSERT_EQ(compile_model(dem, "dead").former()->version(), kRevisedVersion);
   Random random(1);
   expect_reference_on_shots(dem, 40, random);
+}
+
+TEST_F(KernelTest, MatchesTheReferenceWithTheBundlesOfDeadChecks) {
+  version = kOwnVersion;
+  ensemble_one_in = 5;
+  for (uint32_t seed = 0; seed < 24 && !HasFailure(); seed++) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const std::string dem =
+        chains_dem({.heralds = seed % 2, .backers = 3, .delay = seed % 3, .dead = 1 + seed % 5}, random);
+    ASSERT_TRUE(merges_dead_checks(compile_model(dem, "dead")));
+    expect_reference_on_shots(dem, 6, random);
+  }
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {

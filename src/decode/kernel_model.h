@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/lanes/instruction_set.h"
+#include "decode/bundles.h"
 #include "decode/ratios/graph.h"
 #include "decode/rule.h"
 
@@ -50,6 +51,8 @@ class KernelModel {
   ByteView junction_tables() const { return sections_[2]; }
   /// The tables of the rule `ensemble`, which each process builds when it first needs them.
   ensemble::GraphCache& ensemble_graphs() const { return *ensemble_graphs_; }
+  /// For a model that `merges_dead_checks`, and a slab within one shot.
+  std::shared_ptr<const Bundles> bundles(const Slab& slab) const { return bundles_->find(model_, slab); }
 
  private:
   Model model_;
@@ -58,6 +61,7 @@ class KernelModel {
   std::array<ByteView, 3> sections_;
   std::array<std::vector<HalfPass>, kRules.size()> passes_;
   std::shared_ptr<ensemble::GraphCache> ensemble_graphs_ = ensemble::empty_graph_cache();
+  std::shared_ptr<BundleCache> bundles_ = std::make_shared<BundleCache>();
 };
 
 }  // namespace seamgrid

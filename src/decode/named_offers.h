@@ -7,7 +7,7 @@
 
 namespace seamgrid {
 
-/// Offers that the kernel can't find itself, by the names of their edges. For a model of kRevisedVersion.
+/// Offers that the kernel can't find itself, by the names of their edges. For a model that `is_revised`.
 class NamedOffers {
  public:
   static constexpr Weight kNone = 255;
@@ -17,10 +17,11 @@ class NamedOffers {
     by_name_.assign(2 * sizeof(kernel::Weights) * state.positions(), kNone);
   }
 
+  /// Unless it has a lower one.
   void set(const kernel::Tables& tables, const kernel::BatchRound& round, EdgeIndex edge, Weight offer) {
     Weight* const own = &by_name_[2 * sizeof(kernel::Weights) * round.first_layer * tables.layer_size()];
     const auto [near, far] = tables.at<std::array<uint32_t, 2>>(round.tables->names)[edge];
-    own[near] = own[far] = offer;
+    own[near] = own[far] = std::min(own[near], offer);
   }
 
   /// By lane.

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 
 #include "base/error.h"
+#include "decode/bundles.h"
 #include "decode/leaks.h"
 #include "decode/reference/ensemble.h"
 #include "decode/reference/half_pass.h"
@@ -81,8 +84,30 @@ std::vector<SlabEdge> edges_of_heralds(const SlabGraph& graph, RoundsView defect
   return edges;
 }
 
+/// What a slab's bundles change in one half-pass.
+struct BundleOffers {
+  BundleOffers(const std::optional<Bundles>& bundles, const SlabGraph& graph, const HalfPass& pass,
+               const Results& results) {
+    if (!bundles) return;
+    const auto guides = [&](const Bundles::Backer& backer) {
+      const auto [round, edge] = backer.edge;
+      if (!results.has(round, edge, pass.guides)) return false;
+      if (backer.replaces_own) replaced.insert(backer.edge);
+      return !has_erasures(graph.model()) ||
+             !is_heralded(graph.kind(round), round, edge, results.fired_heralds());
+    };
+    bundles->for_each_offer(pass, guides, [&](SlabEdge edge, Weight weight) {
+      Weight& known = least.try_emplace(edge, weight).first->second;
+      known = std::min(known, weight);
+    });
+  }
+
+  std::set<SlabEdge> replaced;  ///< Backers whose own offers don't count.
+  std::map<SlabEdge, Weight> least;
+};
+
 int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, const Results& results,
-                      Shifts shifts, bool shifts_offers) {
+                      Shifts shifts, bool shifts_offers, const BundleOffers& bundles) {
   if (link.weight == 0) return 0;
   const auto items = [&](int64_t round) {
     return shifts.empty() || round < 0 ? Shifts::value_type() : shifts[round];
@@ -93,6 +118,7 @@ int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, 
   for (const Backer& backer : guides == 0 ? std::span<const Backer>() : kind.backers_of(link.edge)) {
     const int64_t round = link.round + backer.round_offset;
     if (!results.has(round, backer.edge, guides)) continue;
+    if (bundles.replaced.contains({static_cast<uint32_t>(round), backer.edge})) continue;
     if (has_erasures(graph.model()) &&
         is_heralded(graph.kind(round), round, backer.edge, results.fired_heralds()))
       continue;
@@ -104,6 +130,9 @@ int64_t guided_weight(const SlabGraph& graph, const Link& link, PartSet guides, 
       weight = std::min<int64_t>(weight, offer);
     }
   }
+  if (const auto found = bundles.least.find({static_cast<uint32_t>(link.round), link.edge});
+      found != bundles.least.end())
+    weight = std::min<int64_t>(weight, found->second);
   return std::clamp<int64_t>(weight, kMinWeight, kMaxWeight);
 }
 
@@ -130,10 +159,12 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
   const bool is_leaked =
       !shifts.empty() && has_leak(model, slab.begin, slab.shot_length, shifts.first(slab.rounds()));
   const bool by_costs = is_leaked || matches_by_costs(model, rule);
+  const auto bundles = merges_dead_checks(model) ? std::optional(Bundles(model, slab)) : std::nullopt;
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
+    const BundleOffers of_bundles(bundles, graph, pass, results);
     const auto weigh = [&](const Link& link) {
-      const int64_t weight =
-          guided_weight(graph, link, pass.guides, results, shifts, is_leaked || shifts_offers(model));
+      const int64_t weight = guided_weight(graph, link, pass.guides, results, shifts,
+                                           is_leaked || shifts_offers(model), of_bundles);
       return by_costs && weight != 0 ? weight_by_costs(weight, takes_guided_shifts(pass.guides)) : weight;
     };
     std::vector<int64_t>& its_reaches = reaches[index_of(pass.part)];
@@ -150,7 +181,7 @@ std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rul
     results.replace(pass.part, *std::move(edges));
   }
   std::vector<SlabEdge> all = results.all();
-  if (rule != Rule::kEnsemble) return all;
+  if (rule != Rule::kEnsemble || (bundles && bundles->outweigh_trials)) return all;
   const reference::Edges refined =
       reference::refine(model, slab, {all.begin(), all.end()}, reaches, check_in);
   return std::vector(refined.begin(), refined.end());

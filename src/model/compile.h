@@ -10,7 +10,7 @@
 namespace seamgrid {
 
 /// Raised whenever some text compiles to other bytes than before.
-constexpr uint32_t kCompilerRevision = 8;
+constexpr uint32_t kCompilerRevision = 9;
 
 struct NoisyModel {
   Model model;

@@ -20,7 +20,8 @@ bool has_backing_heralds(const Model& model) {
 
 }  // namespace
 
-Model with_erasures_if_needed(const Model& model) {
+Model with_erasures_if_needed(const Model& model, uint64_t scale) {
+  if (has_dead_edges(model)) return under_erasure_version(model, scale);
   const bool needs_it = has_backing_heralds(model) || (!model.is_matched() && has_hubs(model));
   return needs_it ? under_erasure_version(model) : model;
 }

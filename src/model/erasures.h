@@ -1,7 +1,8 @@
 #pragma once
 
-// What kErasureVersion adds for slow and lossy links (docs/rule.md, journal/decisions/slow-lossy-links.md).
-// Only a model that needs it gets that version, so all others keep their ids and their edges.
+// What kErasureVersion adds for slow and lossy links, and for dead checks (docs/rule.md,
+// journal/decisions/slow-lossy-links.md). Only a model that needs it gets that version, so all others keep
+// their ids and their edges.
 
 #include <algorithm>
 
@@ -15,7 +16,8 @@ namespace seamgrid {
 constexpr Weight kErasedOffer = 6;
 
 /// Such a model gets kErasureVersion, with itself as its `former`. Any other is returned as it is.
-Model with_erasures_if_needed(const Model& model);
+/// `scale` is that of its weights, which a model with a dead check keeps.
+Model with_erasures_if_needed(const Model& model, uint64_t scale);
 
 inline bool hubs_pair(const Model& model) { return model.version() == kErasureVersion; }
 inline bool has_erasures(const Model& model) {

@@ -46,6 +46,21 @@ bool is_mostly_hubs(const Model& model) {
   return lead > 0;
 }
 
+/// Whether the edges that it `takes` make a path of this length, as `FreePaths` counts it.
+bool has_path(const Model& model, uint32_t long_path, bool (*takes)(const Edge&)) {
+  const auto [head, period, tail] = model.folding();
+  const Round length = period != 0 ? head + Round{period} * (long_path / period + 2) + tail : head;
+  FreePaths paths(/*for_meeting=*/1);
+  for (Round round = 0; round < length; round++) {
+    const RoundKind& kind = model.kind(round, length);
+    for (const Edge& edge : present_edges(kind)) {
+      if (takes(edge)) paths.add(edge);
+    }
+    if (paths.end_round(kind) >= long_path) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool has_hubs(const Model& model) {
@@ -62,17 +77,12 @@ bool has_hubs(const Model& model) {
 bool has_dead_check(const Model& model) {
   // A program's model shows only about ten successive rounds of a block that repeats.
   const uint32_t long_path = model.steering() == Steering::kWeightsAndSlot ? 8 : 16;
-  const auto [head, period, tail] = model.folding();
-  const Round length = period != 0 ? head + Round{period} * (long_path / period + 2) + tail : head;
-  FreePaths paths(/*for_meeting=*/1);
-  for (Round round = 0; round < length; round++) {
-    const RoundKind& kind = model.kind(round, length);
-    for (const Edge& edge : present_edges(kind)) {
-      if (edge.weight <= kNearlyFree) paths.add(edge);
-    }
-    if (paths.end_round(kind) >= long_path) return true;
-  }
-  return false;
+  return has_path(model, long_path, [](const Edge& edge) { return edge.weight <= kNearlyFree; });
+}
+
+bool has_dead_edges(const Model& model) {
+  constexpr uint32_t kShortestStretch = 4;
+  return has_path(model, kShortestStretch, is_dead);
 }
 
 bool needs_matching(const Model& model) { return is_mostly_hubs(model) || has_dead_check(model); }

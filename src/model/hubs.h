@@ -14,6 +14,10 @@ bool has_hubs(const Model& model);
 
 /// As in decode/leaks.h, but by the model's own weights. A period counts as if it went on for ever.
 bool has_dead_check(const Model& model);
+/// It is as likely as not, so it says nothing, and its ends are in effect one detector.
+constexpr bool is_dead(const Edge& edge) { return edge.weight == kMinWeight && edge.observables == 0; }
+/// Whether such edges make a path that lasts a few rounds.
+bool has_dead_edges(const Model& model);
 /// Union-find makes several times matching's errors where most edges end in hubs (journal/decisions/hubs.md),
 /// or a check is dead.
 bool needs_matching(const Model& model);

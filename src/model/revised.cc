@@ -12,6 +12,7 @@ namespace seamgrid {
 namespace {
 
 constexpr uint8_t kMatchedByCosts = 2;  ///< In `RevisedTraits::is_matched`.
+constexpr uint64_t kScaleStep = 128;
 
 ModelHeader header_of(const Model& model) {
   ModelHeader header;
@@ -67,10 +68,14 @@ Model revised(const Model& model, ShiftEffects effects) {
   return successor_of(model, header);
 }
 
-Model under_erasure_version(const Model& model) {
+Model under_erasure_version(const Model& model, uint64_t scale) {
   ModelHeader header = header_of(model);
   header.version = kErasureVersion;
   header.revised = {.is_matched = matches_by_costs(model) ? kMatchedByCosts : uint8_t{model.is_matched()}};
+  if (scale != 0) {
+    header.revised.is_matched = kMatchedByCosts;
+    header.revised.shifts_offers = std::clamp<uint64_t>((scale + kScaleStep / 2) / kScaleStep, 1, UINT8_MAX);
+  }
   return successor_of(model, header);
 }
 
@@ -82,7 +87,13 @@ Model revised_if_needed(const Model& model) {
 
 bool matches_by_costs(const Model& model) { return traits_of(model).is_matched == kMatchedByCosts; }
 
-bool shifts_offers(const Model& model) { return traits_of(model).shifts_offers != 0; }
+bool shifts_offers(const Model& model) {
+  return model.version() == kRevisedVersion && traits_of(model).shifts_offers != 0;
+}
+
+uint64_t scale_of_bundles(const Model& model) {
+  return model.version() == kErasureVersion ? kScaleStep * traits_of(model).shifts_offers : 0;
+}
 
 Windowing narrow_windowing(const Model& model) {
   const uint32_t cores = traits_of(model).narrow_cores;
@@ -100,11 +111,15 @@ Windowing undoubled_windowing(const Model& model) {
 void check_revised(const Model& model) {
   const auto [is_matched, on_offers, cores] = traits_of(model);
   const auto [core, buffer] = model.windowing();
+  if (model.version() == kErasureVersion) {
+    validation::require(model.steering() == Steering::kNone && cores == 0, "its version has no steering");
+    validation::require(!merges_dead_checks(model) || matches_by_costs(model),
+                        "it has bundles, but doesn't match");
+    return;
+  }
   validation::require(model.steering() == Steering::kWeights ||
                           (model.steering() <= Steering::kWeightsAndSlot && on_offers == 0 && cores == 0),
                       "its rounds can't be steered so");
-  validation::require(model.version() == kRevisedVersion || model.steering() == Steering::kNone,
-                      "its version has no steering");
   validation::require(cores == 0 || (core % cores == 0 && core / cores >= 2 && buffer > kLongestLeak),
                       "its windows weren't widened");
 }

@@ -25,7 +25,12 @@ struct ShiftEffects {
 Model revised(const Model& model, ShiftEffects effects = {});
 
 /// The same graph under kErasureVersion, with `model` as its `former`. That must suit the kernel, unsteered.
-Model under_erasure_version(const Model& model);
+/// With the `scale` of its weights, it merges dead checks.
+Model under_erasure_version(const Model& model, uint64_t scale = 0);
+/// That scale, rounded, or 0.
+uint64_t scale_of_bundles(const Model& model);
+/// Whether its half-passes match, with the weights of decode/bundles.h.
+inline bool merges_dead_checks(const Model& model) { return scale_of_bundles(model) != 0; }
 
 /// Whether every window is decoded as one with a long leak (decode/leaks.h), since a check is dead.
 bool matches_by_costs(const Model& model);

@@ -22,7 +22,8 @@ constexpr std::array<char, 8> kModelMagic{'S', 'G', 'M', 'O', 'D', 'E', 'L', '\0
 /// See model/revised.h.
 struct RevisedTraits {
   uint8_t is_matched = 0;
-  uint8_t shifts_offers = 0;
+  uint8_t shifts_offers =
+      0;                     ///< Under kErasureVersion, which has no shifts, it holds the `scale_of_bundles`.
   uint8_t narrow_cores = 0;  ///< In a core, if the windows are widened.
 };
 

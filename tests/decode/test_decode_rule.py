@@ -117,7 +117,8 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
         lines.append(f"detector({x}, {time}) D{detector}")
         lines.append(f"error(0.05) D{detector}" + (f" D{detector - 1}" if x else ""))
         for _ in range(2):
-            p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, 0.5, 0.7, 1, 1e-12])
+            toss = 0.4 if time % 4 else 0.5  # A path of edges at 0.5 would be a dead check, which is matched.
+            p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, toss, 0.7, 1, 1e-12])
             lines.append(f"error({p}) " + " ^ ".join(piece(time * width) for _ in range(draw.randint(1, 3))))
     return stim.DetectorErrorModel("\n".join(lines))
 

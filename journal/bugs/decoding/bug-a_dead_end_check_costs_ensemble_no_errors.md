@@ -1,6 +1,6 @@
 # A dead end check costs more errors than in 0.3.0
 
-**Open,** after two attempts. A model that wrote none of the code found it, testing the fixes for dead checks.
+**Fixed** by [bundles](../../decisions/dead-checks.md), after two attempts that are told here. A model that wrote none of the code found it, testing the fixes for dead checks.
 
 **How it shows.** With the end check of Stim's repetition code dead, `ensemble` makes 1,160 errors where 0.3.0 makes 923. With its last two dead, at d=7 and 6% noise, the default rule makes 830 for 297, and PyMatching 832.
 
@@ -33,6 +33,6 @@ A second tester killed neighbouring checks, which we hadn't. The edge between tw
 
 But two surface codes with all checks dead made 1.45 and 1.69 times the errors under `plain`, which we didn't trace. Soft input couldn't undo the pooling either: where a shot said that the check was well, the first attempt made 857 errors for 693.
 
-**Why it stays.** Both attempts were undone. Without them we make about matching's errors, and with them some circuits make far more. A sound fix would merge a dead check's detectors in each window, where the rounds and the shot's own weights are known.
+**Why it stayed.** Both attempts were undone. Without them we make about matching's errors, and with them some circuits make far more. A sound fix would merge a dead check's detectors in each window, where the rounds and the shot's own weights are known.
 
-**Tests.** The script and `two_dead_end_checks_cost_no_more_than_before`, in `tests/bugs/limits`. `pooling_favours_no_boundary_over_a_dead_neighbour` guards against the first attempt's mistake.
+**Tests.** The script and `two_dead_end_checks_cost_no_more_than_before`, in `tests/bugs/fixed`. `pooling_favours_no_boundary_over_a_dead_neighbour` guards against the first attempt's mistake.

@@ -1,4 +1,4 @@
-# Checks that are dead for a few rounds cost union-find up to twice the errors: not fixed
+# Checks that are dead for a few rounds cost union-find up to twice the errors
 
 **Found by:** a model that wrote none of the code, testing clients.
 
@@ -11,3 +11,5 @@ Its finder's shot of 5 rounds gave 63 for 27, and 75 by soft input. One with man
 Any model with a few erasures in a row would then leave union-find, lose the trials of `ensemble`, and take one unit for a window. So it wasn't kept: this is the accuracy of union-find, and the counts are right for the rule that they name.
 
 The script is in `tests/bugs/limits`.
+
+**Fixed later** for hard input: a path of 4 edges that are quite dead is [matched, with bundles](../../decisions/dead-checks.md). The script's case fell from 137 errors to 56, for PyMatching's 76, and takes about 15 times as long. Soft leaks of under 8 rounds stay as they were.

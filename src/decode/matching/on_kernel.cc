@@ -10,11 +10,14 @@ namespace seamgrid::matching {
 static_assert(kMaxWeight <= kHeaviest && kHeaviest < kernel::kNoEdge &&
               kBoundaryLane == kernel::kBoundaryLane);
 
-bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs) {
+bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs,
+                   std::span<const PlacedBundles> bundles) {
   state_ = &state;
   by_costs_ = by_costs;
   is_guided_ = takes_guided_shifts(pass.guides);
   kernel::start_weights(state, pass);
+  has_bundles_ = !bundles.empty();
+  if (has_bundles_) take_bundles(pass, bundles);
   is_outside_.assign(state.layers, 0);
   for (const auto [begin, end] : state.outside) std::fill_n(&is_outside_[begin], end - begin, 1);
   kernel::PartState& part = *state.part;
@@ -24,6 +27,9 @@ bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs) {
   if (!std::ranges::is_sorted(defects_, {}, &Vertex::position))
     std::ranges::sort(defects_, {}, &Vertex::position);
   const auto names = matcher_.match(*this, state.tables->instructions, defects_, by_costs);
+  if (has_bundles_) {
+    for (const Part guide : {Part::kFirst, Part::kSecond}) state.parts[index_of(guide)].plane = nullptr;
+  }
   if (!names) return false;
 
   uint32_t* const toggles = part.toggles.room(names->size());
@@ -35,6 +41,29 @@ bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs) {
   part.toggle_count = count;
   part.plane = nullptr;
   return true;
+}
+
+void OnKernel::take_bundles(const HalfPass& pass, std::span<const PlacedBundles> bundles) {
+  kernel::State& state = *state_;
+  const kernel::Tables& tables = *state.tables;
+  offers_.clear(state);
+  for (const PlacedBundles& placed : bundles) {
+    const kernel::BatchRound* const rounds = &state.rounds[placed.first_round];
+    const auto guides = [&](const Bundles::Backer& backer) {
+      const kernel::BatchRound& round = rounds[backer.edge.round];
+      const uint32_t name = kernel::name_in_own_part(
+          tables.at<std::array<uint32_t, 2>>(round.tables->names)[backer.edge.edge][0]);
+      const size_t bit =
+          kernel::plane_bit(tables.is_uniform, 16 * round.first_layer * tables.layer_size() + name);
+      uint8_t& byte = state.parts[index_of(backer.part)].plane[bit / 8];
+      const bool is_in_result = (byte >> bit % 8 & 1) != 0;
+      if (backer.replaces_own) byte &= ~(1 << bit % 8);
+      return is_in_result;
+    };
+    placed.bundles->for_each_offer(pass, guides, [&](SlabEdge edge, Weight weight) {
+      offers_.set(tables, rounds[edge.round], edge.edge, weight);
+    });
+  }
 }
 
 void OnKernel::set_cells() const {
@@ -63,6 +92,11 @@ void OnKernel::read(std::span<const uint32_t> positions, Row* rows) {
   for (size_t i = 0; i < positions.size(); i++) {
     rows[i].steps = tables.at<kernel::Shape>(columns.shape[i])->steps.data();
     std::memcpy(&rows[i].weights, weights + columns.weights[i], sizeof(kernel::Weights));
+    if (has_bundles_) {
+      const Weight* const offers = offers_.row(state.which_part(), positions[i]);
+      for (size_t lane = 0; lane < rows[i].weights.size(); lane++)
+        rows[i].weights[lane] = std::min(rows[i].weights[lane], offers[lane]);
+    }
     rows[i].weights[kernel::kOwnLane] = kernel::kNoEdge;
     if (!by_costs_) continue;
     for (uint8_t& weight : rows[i].weights)

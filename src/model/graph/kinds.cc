@@ -28,6 +28,7 @@ class KindBuilder {
   /// Of the rounds built so far.
   ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
 
+  uint64_t scale() const { return weighted_.scale.scale(); }
   bool may_change_later() const { return parts_.is_chained || points_.may_drift(); }
   const std::vector<bool>& is_split() const { return weighted_.is_split; }
   bool differs_from_former() const { return weighted_.differs_from_former; }
@@ -169,6 +170,7 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
     kinds.of_round.push_back(same->second);
   }
   kinds.traits = builder.traits();
+  kinds.scale = builder.scale();
   kinds.is_split = builder.is_split();
   kinds.may_change_later = builder.may_change_later();
   kinds.differs_from_former = builder.differs_from_former();

@@ -11,6 +11,7 @@ struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
   ModelTraits traits;
+  uint64_t scale = 1;          ///< Of the weights.
   std::vector<bool> is_split;  ///< By edge of the graph.
   /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
   bool may_change_later = false;

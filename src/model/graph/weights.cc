@@ -120,6 +120,10 @@ uint32_t WeightScale::weight(double probability) const {
   return kMinWeight + (2 * kScaleWeight * cost_of(probability) + scale_) / (2 * scale_);
 }
 
+double WeightScale::share(uint32_t offer) const {
+  return exponential(-static_cast<double>((offer - kMinWeight) * scale_) / (kScaleWeight * kCostUnit));
+}
+
 uint32_t WeightScale::offer(double backer, double shared) const {
   return kMinWeight + kScaleWeight * cost_of_ratio(std::max(backer, shared), shared) / scale_;
 }

@@ -25,6 +25,7 @@ std::vector<bool> find_counted_edges(const Graph& graph, const Layers& layers,
 class WeightScale {
  public:
   WeightScale() = default;
+  explicit WeightScale(uint64_t scale) : scale_(scale) {}
   /// Both are by edge.
   WeightScale(std::span<const double> chances, const std::vector<bool>& is_counted);
 
@@ -38,6 +39,12 @@ class WeightScale {
   uint32_t weight(double probability) const;
   /// What a backer of this chance offers to an edge with which it shares errors of chance `shared`.
   uint32_t offer(double backer, double shared) const;
+
+  uint64_t scale() const { return scale_; }
+  /// The chance that a weight stands for.
+  double chance(uint32_t weight) const { return share(weight) / (1 + share(weight)); }
+  /// The share of a backer's chance that an offer stands for, at most.
+  double share(uint32_t offer) const;
 
  private:
   uint64_t scale_ = 1;  ///< The cost that weighs 32. At least 1.

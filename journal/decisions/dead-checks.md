@@ -1,0 +1,36 @@
+# Dead checks: bundles of parallel edges, found in each window
+
+**The problem.** A check whose result is random joins its detectors into one. Matching by costs already made those edges free, but it weighed only one of the edges that then become parallel, and let each back the other part by itself.
+Four scripts showed the cost: a repetition code's end checks (359 and 1,089 errors, where merging by hand gives 218 and 248), a boundary check at distance 3, and stretches under 16 rounds, which weren't matched at all.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Add the edges up in the compiler | [Tried twice, and undone](../bugs/decoding/bug-a_dead_end_check_costs_ensemble_no_errors.md). A model serves every length of shot, so it can't count the rounds. |
+| Merge the detectors in the error model, and decode by union-find | 0.77 of correlated PyMatching's errors over 29 circuits, but 2.78 at worst. |
+| The same, and match | 0.63, and 1.00 at worst. It needs a second graph for each window, and a way back to the user's edges. |
+| **Keep the graph, and give one edge of each bundle the summed weight** | The same matchings, since free edges lead to that edge. Corrections, junctions and checks don't change. |
+
+The last was built. A bundle's weights are never above its edges', so the kernel needs only two things that it had: offers by name, and taking an edge out of a guide's plane. The chances come back from the weights, by a scale that the model's header now keeps in one byte.
+So the arrays don't change, soft input keeps its own weights, and stored streams keep their edges.
+
+**Results,** on 29 circuits with the same fresh shots for each decoder, before the two changes below:
+
+| Errors, as a share of | Geometric mean | Worst |
+|---|---|---|
+| 0.4.0's, under `plain` | 0.85 | 1.01 |
+| 0.4.0's, under the default rule | 0.83 | 1.00 |
+| PyMatching's, under `plain` | 0.86 | 1.03 |
+| Correlated PyMatching's, under the default rule | 0.66 | 1.00 |
+
+They took 1.8 times 0.4.0's time. The two short stretches, which union-find had decoded, took 14 and 18 times.
+
+Two things went wrong at first:
+
+- The boundary check at distance 3 only fell from 256 errors to 148, for `plain`'s 65. One fault still failed: its bundle backed two other edges, which together cost less than the true one. Counting a bundle's offers at half gave 61 for 173 on other shots, and 3,861 for 3,867 over eight more circuits. At 0.3 it was 60 and 3,871.
+- `ensemble` skipped its trials beside any bundle of eight edges, since they undo it in a repetition code. That cost surface codes up to 26% more errors, so now only models without backers skip them.
+
+**What wasn't deleted.** Matching by costs without bundles is still the rule of stored streams, of soft leaks, of programs and of checks that are only nearly dead. Bundles are a layer on it.
+
+**Limits.** Gaps and the trials of `ensemble` know no bundles. An edge that leaves the window is in none. The reference shares `bundles.cc` with the kernel, as it shares the matcher.

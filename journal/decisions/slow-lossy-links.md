@@ -1,0 +1,41 @@
+# Slow, lossy links: hubs pair, and heralds erase edges
+
+**The problem.** Real links are slower than a round, and lose pairs with a herald. There the default rule made 2.2 times correlated PyMatching's errors at d=11 and 3.8 times at d=19.
+A plain copy of the rule with a switch for each part found three causes. A slow check is a hub, and hubs didn't pair. An erased edge took a stride to cross, while ordinary edges filled. And an erased edge in one part's result backed the other part, though its herald explains it.
+Windows and folding were no cause.
+
+**The five changes.** The ratio to correlated PyMatching is 1.05 with all five, on hard tuning shots at d=19.
+
+| Change | Ratio without it |
+|---|---|
+| A heralded edge is no backer | 1.46 |
+| Erased edges merge before pairing | 1.28 |
+| Hubs pair | 1.20 |
+| The first stride is 4 | 1.18 |
+| Offers use the backer's chance without its heralds | 1.17 |
+
+The fifth alone about doubles the errors. Longer waits, and no heavier pairing beside light edges, gained nothing.
+
+**How they were built.**
+
+- *The same arrays.* The fifth change first altered the compiler's offers. That would have needed a second compilation for every stored stream and for soft input, and would have broken the pair costs of `ensemble`, which add an offer to a weight.
+  The same number follows from weights that the model has, so version 8 is only a header.
+- *A stride of no ticks.* Flooding erased edges as clusters reach them needs an exchange for each edge of a chain. Instead their ends start as owners, and the edges fill before the first stride. A chain's letters needed no change.
+- *Hubs that sleep.* A wrong guess was that a hub's couple could be merged at once like an erased edge, which would have saved the code for sleepers with several rows. On 12,000 shots at d=15, as ratios:
+
+| A hub's couple | Slow | Slow and lossy |
+|---|---|---|
+| Doesn't form | 1.65 | 1.24 |
+| Merges, with no reach | 1.61 | 1.31 |
+| Merges, with a sleeper's reach | 1.30 | 1.21 |
+| Merges, with half its weight as its reach | 1.29 | 1.23 |
+| **Sleeps** | **1.18** | **1.16** |
+
+**The result** is in [the accuracy page](../../docs/accuracy.md#slow-and-lossy-links), on other links than these. COST
+
+**The rule `matching`.** No change to union-find took slow links without loss below about 1.35 at d=19, which is its ordinary gap there. So users can now ask for the exact matcher. It takes weights by costs: by the weights themselves it made 1.14 times the errors on lossy links, against 0.98.
+
+**The circuit.** A slow check's edge in time spans several rounds, so a round of the model is one period of the links, and the detectors' time coordinate counts those. The entry then states the bulk's rounds, as a file does. An endless shot has no such ratio, and is refused.
+With perfect local gates, its error model is that of an independently written circuit, error for error, on 72 settings.
+
+**Not done.** Soft input and programs keep the earlier rule, since a doubtful herald must not erase. Matching only the last half-pass's clusters of five or more defects gave 1.07 on 7% of the defects, and wasn't built.
