@@ -1,5 +1,6 @@
 """A job's striped stream counts what the same stream does unstriped."""
 
+import json
 import os
 import signal
 from contextlib import suppress
@@ -8,6 +9,7 @@ from typing import Any
 
 import pytest
 
+import seamgrid as sg
 from disks.test_catalog_disks import MakeCluster
 from harness import Cluster, seamgrid, wait_until
 from jobs import Job, counts, generators_of
@@ -64,6 +66,21 @@ def test_kills_of_generators_and_of_a_machine_change_no_count(
     report = job.finish()
     assert results(report) == results(whole.finish())
     assert all(row["moves"] > 0 for row in report["by_stream"])
+
+
+def test_closing_its_head_fails_the_job_which_keeps_its_counts(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--units", 1)
+    job = Job(cluster, Sweep(tmp_path, {**NOISY, "rate": 5000, "substreams": 2}, seconds=3600))
+    (shots,) = job.wait_for_shots()
+    head = min(stream["name"] for stream in json.loads(cluster.run("stream", "list", "--json").stdout))
+    with sg.Cluster(cluster.file) as client:
+        client.open_producer(head, client.open_consumer(head).model).close(120)
+    del client
+    wait_until(lambda: job.show()["state"] == "failed")
+    assert "closed it" in job.show()["failure"]
+    assert job.shots()[0] >= shots
 
 
 def test_a_job_stripes_only_a_stream_that_needs_most_of_a_node(

@@ -22,10 +22,11 @@ void Joiner::start(Time now, const RunClock& clock) {
   StreamFigures figures;
   Round saved_round = 0;
   try {
-    if (bid_.ends().last) throw Error("someone has added rounds to it, or closed it");
     figures = figures_in(saved);
     saved_round = figures.checker.deliveries.position.round;
     take_baton(figures, {UINT64_MAX});
+    // Only now, since the lead takes no cursor that has counted less than the one before.
+    if (bid_.ends().last) throw Error("someone has added rounds to it, or closed it");
   } catch (const Error& error) {
     figures.failure = error.what();
   }
