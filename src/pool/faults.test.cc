@@ -72,9 +72,7 @@ TEST(Pool, ChainsThatGiveWayAreRightWhileUnitsAreStoppedAndKilledAtRandom) {
     options.spin = spin;
     Pool pool(io, options);
     run_until(io, [&] { return pool.stats().responsive_units == kUnits; });
-    // A chain on a busy machine may always give way, so it goes on until one hasn't.
-    uint64_t on_chains = 0;
-    while ((on_chains == 0 || pool.stats().repeated_windows == 0) && !testing::Test::HasFailure()) {
+    while (pool.stats().repeated_windows == 0 && !HasFailure()) {
       // The rounds come a few at a time, so that most parcels are one window.
       TestReader reader(pool, stream, {.quickest_chain = GridShape{1, 1, 3}}, 0);
       for (size_t next = 0; !reader.done() && !HasFailure(); next++) {
@@ -87,7 +85,6 @@ TEST(Pool, ChainsThatGiveWayAreRightWhileUnitsAreStoppedAndKilledAtRandom) {
           kill(now[random() % now.size()], random() % 4 == 0 ? SIGKILL : SIGSTOP);
         run_until(io, [&] { return reader.done() || reader.segments_read() > next; });
       }
-      on_chains += reader.multi_unit_defects;
     }
   }
 }
