@@ -45,7 +45,7 @@ for name, (file, right, wrong) in BUGS.items():
     finally:
         file.write_text(text)
     printed = subprocess.run(
-        ["build/src/sim/sim_test", "--gtest_filter=StripedClientStories*", "--gtest_throw_on_failure"],
+        ["build/src/sim/sim_test", "--gtest_filter=StripedClientStories.Keep*", "--gtest_throw_on_failure"],
         env=os.environ | {"SEAMGRID_SEEDS": "500"},
         capture_output=True,
         text=True,

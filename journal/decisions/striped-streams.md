@@ -36,6 +36,8 @@ Eight segments to a stripe weigh the repeated work, which falls with the width, 
 
 - **Void stripes can hold a whole quota.** If one substream stalls while the others fill up, a successor finds no room for its set, and the last set can't be deleted. So a consumer that has passed a set's end reads the rest and trims it, even when it has only just opened.
 - **An old consumer could deliver a stub.** If it takes a substream that a newer one has trimmed, and finds that closed, the stream seems to end there. So it checks each substream's cursor against its own position.
+- **A cursor tied to nothing.** A tester found that `recover` could [splice two histories](../bugs/recovery/bug-a_striped_stream_skips_shots_after_a_fork.md).
+- **A displaced closer reported lost rounds,** in 3 of about 9,500 stories. A quorum disowned its bid where we expected a fence, once with no disk lost. We didn't find why. A closer now tries again in both cases, and judges a loss by the joint end alone.
 - **A planted bug that changed nothing.** Our first "void stripe" counted a complete lead-in as real. That gives the stub's own edges. Only a lead-in that is cut short differs, so the stories now cut batches too.
 
 ## Checks

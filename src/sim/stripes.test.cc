@@ -189,5 +189,10 @@ TEST(StripedClientStories, KeepEveryPromise) {
     EXPECT_GT(counters[usual], 0) << usual;
 }
 
+TEST(StripedClientStories, ACloserThatIsDisplacedReportsNoLoss) {
+  for (const uint64_t seed : {2495, 3411, 8172})
+    EXPECT_EQ(StripedStory(seed, /*tracing=*/false).judge().violation, "") << seed;
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator

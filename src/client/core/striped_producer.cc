@@ -114,7 +114,10 @@ void StripedProducer::close_set() {
     if (substream.core && substream.core->status().state == State::kClosed) continue;
     all_are_closed = false;
     if (substream.core && !substream.core->failure().empty()) {
-      if (substream.core->failure() != kFenced) return give_up(substream.core->failure());
+      if (substream.core->failure() == StreamEnd::kDeleted || core_.links().rejection())
+        return give_up(substream.core->failure());
+      // Replicas may disown a closer that another has displaced, as after a loss. The joint end shows a real
+      // one.
       substream.core.reset();
       substream.reopens_at = now + Duration(core_.loop().random() % kLongestYield.count());
     }
