@@ -88,6 +88,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Chains whose units lack cores](decisions/stalled-chains.md)
 - [The rounds that a user states for a file](decisions/stated-rounds.md)
 - [Stragglers: stopped units, giant windows and cold memory](decisions/stragglers.md)
+- [Striped jobs](decisions/striped-jobs.md)
 - [Decoding one stream on many machines](decisions/striped-streams.md)
 - [A disk that may have gone back votes nowhere until it is confirmed](decisions/suspect-disks.md)
 - [A sweep's numbers, and keeping them](decisions/sweep-results.md)
