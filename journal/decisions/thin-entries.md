@@ -45,6 +45,50 @@ The rules:
 | 10. Successive failures, `recover` | By rule 2 a wiped holder is a holder again before it counts as serving. Replicas also fill when a peer is absent. If all holders lose their disks, the stream is in doubt. `recover` then drops the rounds up to the last that nobody has, and the job runs that stream again. Cutting the log's end instead would have made a second history. |
 | 11. Shedding, large cells | Holders are chosen by stream, from its own replicas. |
 | 12. Other sizes | The protocol takes any majority. Jobs use it from five replicas up, since two copies of three leave none for a lost disk and a bad block together. |
-| 13. Full disks | The journal and its reserve are unchanged. Filling stops when copying does. A full holder is late, and is covered. |
+| 13. Full disks | The journal and its reserve are unchanged. Filling stops when copying does, unless the stream needs that replica's vote. A full holder is late, and is covered. |
 | 14. Quotas | A thin entry is charged its whole size, so bounds mean what they did, and filling passes none. |
 | 15. Upgrades | Writers go thin only at cluster version 6. An older program would find that a thin entry fails its hash, on the wire and on the disk, so it can't take one for an empty batch. Nodes take thin entries only for jobs' streams, which users can't write. |
+
+## Who holds, and when to hedge
+
+The holders are the decoding node and two others, by a hash of the stream and the node. If the oldest uncommitted batch has waited 1.5 times the median commit, plus 4 ms, every replica gets it.
+The majority that answers first then holds the stream for 4 s. So nothing judges a machine: one that stalls loses the race, and is tried again later.
+
+Rejected on paper: to add one replica for each late holder takes two waits when a holder and a spare die together. To mark late holders, and fall back to full copies when too few are left, would give full copies whenever the writer itself is paused.
+The wait has no ceiling, or an overloaded cluster would hedge every batch just when it can least afford to.
+
+**A wrong guess:** that the winners of a race would do as holders. The reader gets the bytes anyway, so each race that it lost left four copies. In the log's simulator, whose disks stall in 2% of their writes, that made 3.93 copies of each batch.
+A reader now takes its place back with the first commit that it is part of, which gives 3.31.
+
+## What it gains and costs
+
+Five local nodes with TLS, on four busy cores. A job with one machine's part of the big night (124 streams) at a fifth of its rates, 14 s of each run, in turn. Units are left out.
+
+| `job_copies` | MB/s saved, by all nodes | MB/s from clients | Nodes' cores | Generators' cores |
+|---|---|---|---|---|
+| `"all"` | 29.1, 29.0 | 33.3, 33.1 | 1.50, 1.46 | 1.15, 1.24 |
+| `"majority"` | 18.6, 18.8 | 22.2, 22.4 | 1.36, 1.34 | 1.17, 1.30 |
+| `"all"`, one node stopped for 40 ms of every 100 | 29.0 | 33.2 | 1.31 | 1.03 |
+| `"majority"`, the same | 17.8, of which that node saved 0.4 | 21.3 | 1.02 | 0.91 |
+
+So the bytes fall to 0.64, against a floor of 0.6. With 620 streams, which overloaded those cores, they fell to 0.68 and 0.71, and the CPU was the same. Loopback's bytes are nearly free, so the CPU says little about separate machines.
+That machine was too busy to compare lags: the p99 was 136 and 140 ms with full copies, and 377 and 191 with thin entries, but 112 and 36 with the stopping node.
+
+The cluster's simulator shows the price in lag (`sim/thin.test.cc`: 30 streams, machines 3 ms apart, one seed). Median / p99 / worst, in ms:
+
+| | Full copies | Thin entries |
+|---|---|---|
+| Calm, but 2% of writes take up to 30 ms | 15 / 19 / 28 | 17 / 37 / 42 |
+| One machine is stopped for 40 ms of every 100 | 15 / 26 / 35 | 17 / 38 / 44 |
+| Two lose power at once | 17 / 53 / 188 | 18 / 53 / 225 |
+
+Five copies hide any two stalls for nothing. With three, each stall of a holder costs the hedge's wait. So it is a real trade-off, and both stay, behind `job_copies`.
+
+## What checking found
+
+- Spin passed every case at once. The largest, run once each: a move with two entries, 4.9 million states, and a move with a lost disk, 3.6 million. A move, a lost disk and two entries together weren't tried.
+- The simulator's first 400 seeds passed too, and proved little. Its nodes read every stream, and a reader fetches the bytes, so 96% of the batches were on all disks. Most nodes now don't read while faults last.
+- The planted bug in moves first took 749 seeds to find. The replicas still filled, long before the periodic look at the disks. With the filling dropped too, and a look as each move ends, it takes 7.
+- Taking each of the three rules out of the product fails a test in `thin_entries.test.cc`. Without rule 2, 24 random seeds still passed, so the directed tests are what guards it.
+- `saved` in a node's report first stopped at the first thin entry. `status` would then have waited for ever for every thin replica.
+- Rule 2 could deadlock. After a power loss on disks with under 128 MiB free, thin replicas waited for room to fill, which only a consumer could make, and it waited for their votes. A replica whose vote is needed may now use that room.
