@@ -303,11 +303,8 @@ size_t promised_streams(const Catalog& catalog, const std::string& user) {
   return promised;
 }
 
-/// With fewer than five replicas, a lost disk and a bad block could take all of a majority's copies.
 bool may_be_thin(const StreamRecord& stream, ClusterVersion version, const ClusterFile& cluster) {
-  constexpr size_t kLeastThinReplicas = 5;
-  return cluster.jobs_are_thin && version >= ClusterVersion::k6 && stream.job_run != 0 &&
-         !stream.low_latency && stream.replicas.size() >= kLeastThinReplicas;
+  return cluster.jobs_are_thin && version >= ClusterVersion::k6 && stream.job_run != 0 && !stream.low_latency;
 }
 
 }  // namespace

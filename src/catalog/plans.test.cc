@@ -96,9 +96,6 @@ TEST_F(Plans, MakeOnlyJobsStreamsThinAndOnlyOnceEveryNodeKnowsHow) {
   EXPECT_TRUE(is_thin({.job_run = 1}));
   EXPECT_FALSE(is_thin({.is_thin = true}));
   EXPECT_FALSE(is_thin({.job_run = 1, .low_latency = true}));
-  cluster_.replicas = 3;
-  EXPECT_FALSE(is_thin({.job_run = 1}));
-  cluster_.replicas = 0;
   cluster_.jobs_are_thin = false;
   EXPECT_FALSE(is_thin({.job_run = 1}));
 }

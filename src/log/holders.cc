@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSlack = 4ms;
 /// Each commit moves the usual time by this part of itself.
 constexpr int kStepsToDouble = 16;
-/// A machine that keeps stalling delays a stream once in this time.
+/// Then the stream goes back to its own order of the nodes, or the quickest would hold all.
 constexpr Duration kChoiceLasts = 4s;
 
 }  // namespace
@@ -32,10 +32,10 @@ bool Holders::is_choice_due(Index commit, Time now) const {
   return is_everyone() ? commit >= widened_until_ : now >= next_choice_;
 }
 
-void Holders::choose(std::vector<NodeId> candidates, size_t replicas, const std::vector<NodeId>& readers,
+bool Holders::choose(std::vector<NodeId> candidates, size_t replicas, const std::vector<NodeId>& readers,
                      Time now) {
   const size_t majority = replicas / 2 + 1;
-  if (candidates.size() < majority) return;
+  if (candidates.size() < majority) return false;
   // Each stream has its own order of the nodes, so all hold equal shares.
   std::ranges::sort(candidates, {}, [&](NodeId node) {
     return std::pair(!contains(readers, node), checksum({}, checksum({}, stream_) + node));
@@ -43,6 +43,7 @@ void Holders::choose(std::vector<NodeId> candidates, size_t replicas, const std:
   candidates.resize(majority);
   chosen_ = std::move(candidates);
   next_choice_ = now + kChoiceLasts;
+  return true;
 }
 
 }  // namespace seamgrid::roundlog

@@ -23,8 +23,9 @@ class Holders {
   /// Makes every replica a holder, until so many entries are committed.
   void widen(Index until);
   bool is_choice_due(Index commit, Time now) const;
-  /// Keeps a majority of so many `replicas`, with the `readers` first, unless the candidates are too few.
-  void choose(std::vector<NodeId> candidates, size_t replicas, const std::vector<NodeId>& readers, Time now);
+  /// Keeps a majority of so many `replicas`, with the `readers` first. False, and nothing changes, if the
+  /// candidates are too few.
+  bool choose(std::vector<NodeId> candidates, size_t replicas, const std::vector<NodeId>& readers, Time now);
   void choose_again_soon() { next_choice_ = {}; }
 
  private:

@@ -235,6 +235,7 @@ Index Writer::share_of(const Follower& follower) const {
 void Writer::feed(Follower& follower, Time now) {
   if (!follower.paused) {
     if (follower.held && follower.sent >= share_of(follower)) return;
+    if (follower.held == follower.sent) follower.awaited_since = now;
     follower.sent = std::max(follower.sent, oldest());
     // A replica that hasn't yet moved to this epoch is told even if there is nothing to send.
     for (bool must_send = !follower.held; true; must_send = false) {
@@ -320,20 +321,39 @@ void Writer::release_marks(Time now) {
   }
 }
 
+void Writer::send_thin_entries(Punctuality& punctuality, size_t least_replicas) {
+  punctuality_ = &punctuality;
+  least_thin_replicas_ = least_replicas;
+}
+
 void Writer::choose_holders(Time now) {
-  // A reader gets the bytes anyway, so once it is prompt again, one other replica can do without.
-  const bool takes_quickest =
-      holders_.is_everyone() || std::ranges::any_of(followers_, [&](const Follower& each) {
-        return each.held >= commit_ && contains(readers_, each.node) && !holders_.has(each.node);
-      });
-  if (!holders_.is_choice_due(commit_, now) && (holders_.is_everyone() || !takes_quickest)) return;
-  std::vector<NodeId> candidates;
-  for (const Follower& follower : followers_) {
-    const bool is_prompt = follower.held && !follower.paused && !follower.is_full;
-    if (takes_quickest ? follower.held >= commit_ : is_prompt) candidates.push_back(follower.node);
+  const auto is_steady = [&](const Follower& each) { return !punctuality_->is_unsteady(each.node); };
+  const auto was_quickest = [&](const Follower& each) { return each.held >= commit_ && is_steady(each); };
+  const auto is_prompt = [&](const Follower& each) {
+    return each.held && !each.paused && !each.is_full && is_steady(each);
+  };
+  const auto choose_among = [&](const auto& is_candidate) {
+    std::vector<NodeId> candidates;
+    for (const Follower& follower : followers_) {
+      if (is_candidate(follower)) candidates.push_back(follower.node);
+    }
+    return holders_.choose(std::move(candidates), followers_.size(), readers_, now);
+  };
+  // A reader gets the bytes anyway, so once it is quick again, one other replica can do without.
+  const auto is_returning_reader = [&](const Follower& each) {
+    return !holders_.has(each.node) && contains(readers_, each.node) && was_quickest(each);
+  };
+  if (std::exchange(punctuality_changes_, punctuality_->changes()) != punctuality_->changes())
+    holders_.choose_again_soon();
+  if (!holders_.is_choice_due(commit_, now)) {
+    if (std::ranges::any_of(followers_, is_returning_reader) && choose_among(was_quickest))
+      release_marks(now);
+  } else if (holders_.is_everyone()) {
+    choose_among(was_quickest);
+  } else {
+    if (!choose_among(is_prompt)) holders_.widen(commit_);
+    release_marks(now);
   }
-  holders_.choose(std::move(candidates), followers_.size(), readers_, now);
-  release_marks(now);
 }
 
 void Writer::cover_late_holders(Time now) {
@@ -367,6 +387,9 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
   }
   const Index held = std::min(appended.held, end_.mark.index);
   if (appended.counts && follower.held < held) {
+    const Time since = std::exchange(follower.awaited_since, now);
+    if (is_thin() && follower.held)
+      punctuality_->note_answer(follower.node, now - since > holders_.patience(), now);
     follower.allowance += (cost_before(held) - cost_before(follower.held.value_or(held))) / kTakenPerRefused;
     follower.held = held;
   }
@@ -388,7 +411,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     follower.sent = std::max(follower.sent, held);
     if (follower.paused) {
       expect_answer(follower,
-                    now + (sends_thin_ && !established_ ? kOpeningProbeInterval : kLaggardProbeInterval));
+                    now + (is_thin() && !established_ ? kOpeningProbeInterval : kLaggardProbeInterval));
     } else {
       if (follower.held != follower.sent) expect_answer(follower, now + kResponseTimeout);
       feed(follower, now);

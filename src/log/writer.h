@@ -5,6 +5,7 @@
 
 #include "log/holders.h"
 #include "log/proposer.h"
+#include "log/punctuality.h"
 
 namespace seamgrid::roundlog {
 
@@ -68,8 +69,9 @@ class Writer final : public Proposer {
   /// each at once. The others may wait a little for the next append. With no readers, none waits.
   void share_commits(const std::vector<NodeId>& readers, Time now);
   /// From now on only a majority and the readers get each batch's bytes. The other replicas get thin entries,
-  /// so their nodes must take those.
-  void send_thin_entries() { sends_thin_ = true; }
+  /// so their nodes must take those. It holds while the stream has `least_replicas`. `punctuality` must
+  /// outlive the writer.
+  void send_thin_entries(Punctuality& punctuality, size_t least_replicas = 0);
   /// Seals, and ends the stream.
   void close(Time now);
 
@@ -100,6 +102,7 @@ class Writer final : public Proposer {
     bool is_full = false;            ///< Until it has room, it is sent only what it can't refuse.
     std::optional<Refused> refusal;  ///< Its last. Invariant: set if `is_full`.
     Time due = Time::max();          ///< Of the next probe.
+    Time awaited_since;              ///< Its next answer, while it owes one.
     bool is_filled = false;          ///< In a move, it has had the recovered log with all its bytes.
   };
 
@@ -143,7 +146,10 @@ class Writer final : public Proposer {
   void expect_answer(Follower& follower, Time due);
 
   bool settled() const { return !campaigning() && established_ && commit_ == end_.mark.index; }
-  bool is_thin() const { return sends_thin_ && placement().moving_to.empty(); }
+  bool is_thin() const {
+    return punctuality_ != nullptr && placement().moving_to.empty() &&
+           followers_.size() >= least_thin_replicas_;
+  }
   /// How much of the log the replica should have been sent.
   Index share_of(const Follower& follower) const;
   bool holds_up_move() const;
@@ -181,9 +187,11 @@ class Writer final : public Proposer {
   double lately_committed_ = 0;  ///< Bytes, which fade with `kWindowTime`.
   Duration stretch_{};           ///< What the last commit would have taken on empty links.
   Time last_commit_;
-  std::vector<NodeId> readers_;     ///< See `share_commits`.
-  Time commits_due_ = Time::max();  ///< For the replicas that no append has told by then.
-  bool sends_thin_ = false;
+  std::vector<NodeId> readers_;         ///< See `share_commits`.
+  Time commits_due_ = Time::max();      ///< For the replicas that no append has told by then.
+  Punctuality* punctuality_ = nullptr;  ///< Set if it sends thin entries.
+  uint64_t punctuality_changes_ = 0;    ///< When it last chose its holders.
+  size_t least_thin_replicas_ = 0;
   Holders holders_;
   Index marks_until_ = 0;  ///< The other replicas are sent so many entries. Invariant: at most `commit_`.
   Time marks_released_at_;

@@ -2,6 +2,7 @@
 
 #include "client/core/catalog_client.h"
 #include "client/core/consumer_set.h"
+#include "log/punctuality.h"
 #include "runtime/alarms.h"
 
 namespace seamgrid {
@@ -27,6 +28,7 @@ class ClientCore {
 
   Loop& loop() { return loop_; }
   Links& links() { return links_; }
+  roundlog::Punctuality& punctuality() { return punctuality_; }
   Requests& requests() { return requests_; }
   CatalogClient& catalog() { return catalog_; }
   ConsumerSet& consumers() { return consumers_; }
@@ -72,6 +74,7 @@ class ClientCore {
   Time next_slow_tick_;
   size_t impatient_ends_ = 0;
   size_t thin_ends_ = 0;
+  roundlog::Punctuality punctuality_;
   bool idle_ = false;  ///< The timer is set for `kIdleTick`.
 };
 

@@ -9,6 +9,8 @@ namespace {
 /// A batch's fixed cost, over three replicas, is that of some kilobytes.
 constexpr size_t kJoinedBytes = size_t{32} << 10;
 constexpr uint32_t kJoinedRounds = 4096;
+/// With fewer, a lost disk and a bad block could take all of a majority's copies.
+constexpr size_t kLeastThinReplicas = 5;
 constexpr Duration kSupplyEvery = std::chrono::seconds(5);
 /// A node that can't read the catalog has said so by then.
 constexpr Duration kRefreshTimeout = std::chrono::seconds(5);
@@ -22,7 +24,7 @@ ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<
       writer_(proposer_options(), core.loop().now(),
               [this](const auto& entry) { untold_.push_back(entry); }) {
   if (record_.temporary) writer_.stay_in_touch();
-  if (has_thin_entries(record_)) writer_.send_thin_entries();
+  if (has_thin_entries(record_)) writer_.send_thin_entries(core.punctuality(), kLeastThinReplicas);
 }
 
 bool ProducerCore::may_commit(const roundlog::Mark& mark) const {

@@ -111,13 +111,18 @@ bool Filler::ask(StreamId stream, Wanted& wanted) {
     search.rounds++;
     return true;
   }
-  const bool keeps_source = wanted.source && contains(nodes, *wanted.source);
-  const NodeId node = keeps_source ? *wanted.source : nodes[checksum({}, stream + index) % nodes.size()];
-  search.asked.push_back(node);
-  search.due += 2 * peers_.queueing(node);
+  if (wanted.source && contains(nodes, *wanted.source)) {
+    nodes = {*wanted.source};
+  } else if (!wanted.has_reader) {  // A reader asks all, since it often follows the loss of one.
+    nodes = {nodes[checksum({}, stream + index) % nodes.size()]};
+  }
+  search.due += 2 * peers_.queueing(nodes.front());
   awaited_.insert(stream);
-  peers_.send(node, Fetch{stream, index, replica->votes.placement.token,
-                          wanted.has_reader ? UINT64_MAX : kPieceBytes});
+  const uint64_t bytes = wanted.has_reader && nodes.size() == 1 ? UINT64_MAX : kPieceBytes;
+  for (const NodeId node : nodes) {
+    search.asked.push_back(node);
+    peers_.send(node, Fetch{stream, index, replica->votes.placement.token, bytes});
+  }
   return true;
 }
 

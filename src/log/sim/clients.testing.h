@@ -45,6 +45,7 @@ class Producer final : public Client {
   /// Runs the cluster until the writer is in this state with all acknowledged. False after `limit`.
   bool reaches(Writer::State state, Duration limit = 1s);
 
+  Punctuality punctuality;
   Writer writer;
   Round shot_length = 7;
 

@@ -130,7 +130,7 @@ class Simulation {
       require(!producer.writer.found_loss(), "a producer is told of a loss that never was");
       if (producer.paused_until > world_.now()) continue;
       producer.shot_length = load.shot_length;
-      if (options_.sends_thin) producer.writer.send_thin_entries();
+      if (options_.sends_thin) producer.writer.send_thin_entries(producer.punctuality);
       const bool interrupted = producer.writer.state() == Writer::State::kInterrupted;
       if (interrupted) world_.count("writer interrupted");
       if (interrupted || world_.chance(0.002)) producer.seal();

@@ -20,7 +20,7 @@ class ThinEntries : public Scenario {
 
   void make_thin(Producer& one) {
     one.shot_length = 1;
-    one.writer.send_thin_entries();
+    one.writer.send_thin_entries(one.punctuality, 5);
     one.writer.share_commits({kReader}, world.now());
   }
   /// A batch every 10 ms. Returns the longest that one waited for its acknowledgement.
@@ -114,6 +114,8 @@ TEST_F(ThinEntries, LeaveAHolderThatKeepsStalling) {
     world.after(period * 100ms, [&] { nodes[slow].paused_until = world.now() + 40ms; });
   const uint64_t before = nodes[slow].bytes_received;
   write(10s);
+  fmt::print("it got {} bytes\n", nodes[slow].bytes_received - before);
+  EXPECT_TRUE(producer->punctuality.is_unsteady(slow));
   EXPECT_LT(nodes[slow].bytes_received - before, 1000 * kBatchBytes / 2);
 }
 
@@ -173,6 +175,13 @@ TEST_F(ThinEntries, HoldUpAMoveButNoBatchUntilTheNewListHasTheirBytes) {
   for (Node& node : nodes) node.disk_room = UINT64_MAX;
   EXPECT_TRUE(world.run_until(5s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
   require_bytes_on_majority(cluster);
+}
+
+TEST_F(ThinEntries, CeaseOnceTheStreamHasTooFewReplicas) {
+  cluster.move_stream(stream, {0, 1, 2});
+  ASSERT_TRUE(world.run_until(5s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  write_and_rest();
+  for (const NodeId node : {0, 1, 2}) EXPECT_TRUE(thin_on_disk(node).empty());
 }
 
 TEST_F(ThinEntries, AreIgnoredForAStreamThatMayNotHaveThem) {
@@ -253,6 +262,25 @@ TEST_F(ThinEntries, AreAllKeptByRecoverWhileAnyDiskHasTheirBytes) {
     EXPECT_EQ(view(node).first_round, 0);
     EXPECT_TRUE(reads_all(node));
   }
+}
+
+TEST(Punctuality, BlamesANodeThatKeepsStallingUntilItHasLongStopped) {
+  Punctuality punctuality;
+  Time now;
+  const auto answer = [&](Duration span, const std::set<NodeId>& stalling) {
+    for (int step = 0; step < span / 10ms; ++step, now += 10ms) {
+      for (NodeId node = 0; node < 3; ++node)
+        punctuality.note_answer(node, stalling.contains(node) && step % 10 < 2, now);
+    }
+  };
+  answer(3s, {0, 1, 2});
+  EXPECT_EQ(punctuality.changes(), 0) << "the client itself stalls";
+  answer(3s, {1});
+  answer(1s, {});
+  EXPECT_TRUE(punctuality.is_unsteady(1));
+  EXPECT_FALSE(punctuality.is_unsteady(2));
+  answer(5s, {});
+  EXPECT_FALSE(punctuality.is_unsteady(1));
 }
 
 TEST(Holders, AreSpreadEvenlyBesideTheReader) {
