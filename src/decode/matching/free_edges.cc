@@ -1,5 +1,7 @@
 #include "decode/matching/free_edges.h"
 
+#include <algorithm>
+
 namespace seamgrid::matching {
 namespace {
 
@@ -27,6 +29,32 @@ void grow_tree(Graph& graph, std::vector<bool>& is_reached, std::vector<Branch>&
   }
 }
 
+/// By defect: whether an edge of weight 0 may lead from it. Rows are far cheaper to read many at a time.
+std::vector<bool> have_free_edges(Graph& graph, std::span<const Vertex> defects) {
+  constexpr size_t kAtOnce = 256;
+  std::vector<bool> found(defects.size());
+  std::vector<uint32_t> positions;
+  std::vector<Row> rows;
+  for (size_t first = 0; first < defects.size(); first += kAtOnce) {
+    const std::span some = defects.subspan(first, std::min(kAtOnce, defects.size() - first));
+    positions.clear();
+    for (const Vertex defect : some) {
+      for (uint32_t row = 0; row < defect.rows; row++) positions.push_back(defect.position + row);
+    }
+    rows.resize(positions.size());
+    graph.read(positions, rows.data());
+    const Row* row = rows.data();
+    for (size_t i = 0; i < some.size(); i++) {
+      uint8_t least = UINT8_MAX;
+      for (const Row* const end = row + some[i].rows; row != end; row++) {
+        for (const uint8_t weight : row->weights) least = std::min(least, weight);
+      }
+      found[first + i] = least == 0;
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 std::vector<Vertex> pair_by_free_edges(Graph& graph, std::span<const Vertex> defects,
@@ -36,7 +64,12 @@ std::vector<Vertex> pair_by_free_edges(Graph& graph, std::span<const Vertex> def
   for (const Vertex defect : defects) is_odd[defect.position] = true;
   std::vector<Vertex> left;
   std::vector<Branch> tree;
-  for (const Vertex root : defects) {
+  const std::vector<bool> may_join = have_free_edges(graph, defects);
+  for (size_t i = 0; const Vertex root : defects) {
+    if (!may_join[i++]) {
+      left.push_back(root);
+      continue;
+    }
     if (is_reached[root.position]) continue;
     is_reached[root.position] = true;
     tree.assign(1, {root});

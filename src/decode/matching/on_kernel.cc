@@ -1,5 +1,6 @@
 #include "decode/matching/on_kernel.h"
 
+#include <bit>
 #include <cstring>
 
 #include "decode/kernel/steps.h"
@@ -9,6 +10,23 @@ namespace seamgrid::matching {
 
 static_assert(kMaxWeight <= kHeaviest && kHeaviest < kernel::kNoEdge &&
               kBoundaryLane == kernel::kBoundaryLane);
+
+namespace {
+
+/// `weight_by_costs`, on all lanes that have an edge.
+void take_costs(Row& row, bool is_guided) {
+  using Lanes = uint8_t __attribute__((vector_size(16)));
+  static_assert(
+      weight_by_costs(7, true) == 7 && weight_by_costs(20, true) == 22 && weight_by_costs(99, true) == 100,
+      "this has that function's formula");
+  const auto least = [](Lanes a, uint8_t b) { return a < b ? a : Lanes{} + b; };
+  const auto weights = std::bit_cast<Lanes>(row.weights);
+  const Lanes costs = weights - kMinWeight;
+  const Lanes taken = is_guided ? least(costs + least(costs >> 1, 4), kMaxWeight) : costs;
+  row.weights = std::bit_cast<decltype(row.weights)>(weights <= uint8_t{kHeaviest} ? taken : weights);
+}
+
+}  // namespace
 
 bool OnKernel::run(kernel::State& state, const HalfPass& pass, bool by_costs,
                    std::span<const PlacedBundles> bundles) {
@@ -98,9 +116,7 @@ void OnKernel::read(std::span<const uint32_t> positions, Row* rows) {
         rows[i].weights[lane] = std::min(rows[i].weights[lane], offers[lane]);
     }
     rows[i].weights[kernel::kOwnLane] = kernel::kNoEdge;
-    if (!by_costs_) continue;
-    for (uint8_t& weight : rows[i].weights)
-      weight = weight <= kHeaviest ? weight_by_costs(weight, is_guided_) : weight;
+    if (by_costs_) take_costs(rows[i], is_guided_);
   }
 }
 
