@@ -6,6 +6,7 @@ import pytest
 
 from decode.test_links import links
 from harness import Cluster
+from jobs import Job
 from results.test_analysis_claims import summary_of
 from results.test_analysis_identity import write
 from results.test_rows_of_releases import fitted, of_sizes, run_by, sweep_of
@@ -54,6 +55,17 @@ def test_a_sweep_of_the_loss_has_one_threshold_though_its_rows_have_two_names(tm
     assert {row.decoder for row in sweep.stats()} == {"seamgrid-correlated-2", "seamgrid-correlated-8"}
     (threshold,) = summary_of(sweep.out)["thresholds"]
     assert 0.2 < threshold["low"] < threshold["high"] < 0.45
+
+
+def test_a_job_sweeps_both_and_finds_a_higher_threshold_on_slower_links(
+    tmp_path: Path, cluster: Cluster
+) -> None:
+    losses = [0.1, 0.17, 0.24, 0.31, 0.38, 0.45, 0.52]
+    points = {"distance": [4, 6, 8], "link_every": [1, 2], "p_link_loss": losses, "rounds_per_shot": "2d"}
+    sweep = Sweep(tmp_path, SETTINGS | points | {"p_bulk": 0.001, "p_seam": 0.07, "max_shots": 5000}, seed=1)
+    assert Job(cluster, sweep).finish()["wrong"] == 0
+    quick, slow = summary_of(sweep.out)["thresholds"]
+    assert 0.1 < quick["value"] < slow["value"] < 0.52
 
 
 def test_endless_shots_on_slow_links_are_refused(tmp_path: Path) -> None:
