@@ -31,9 +31,15 @@ The fifth alone about doubles the errors. Longer waits, and no heavier pairing b
 | Merges, with half its weight as its reach | 1.29 | 1.23 |
 | **Sleeps** | **1.18** | **1.16** |
 
-**The result** is in [the accuracy page](../../docs/accuracy.md#slow-and-lossy-links), on other links than these. COST
+**The result** is in [the accuracy page](../../docs/accuracy.md#slow-and-lossy-links), on other links than these.
+At d=7, on the same 20,000 shots, the errors fell from 593 to 355 under the default rule, and from 404 to 296 under `ensemble`. Discarding the 5% of shots with the least gap left 77 errors, for 231 before.
+Pure erasure stayed as it was, 2,129 errors for 2,169.
+
+**What it costs.** The default rule took 1.5 times its former time on those links, and about 2.6 times with pure erasure at d=5, since every erased edge is now work even if no defect is near it. A first version searched a sorted list for each herald and sorted the edges, and took 10.8 µs a shot with 1.5% erasure at d=7. A table by herald made that 6.8.
+The aims were 1.2 times correlated PyMatching's errors on lossy links, at 30 times its speed. One point at d=19 missed the first, and those below d=13 miss the second.
 
 **The rule `matching`.** No change to union-find took slow links without loss below about 1.35 at d=19, which is its ordinary gap there. So users can now ask for the exact matcher. It takes weights by costs: by the weights themselves it made 1.14 times the errors on lossy links, against 0.98.
+Looking for free edges in many rows at once, and finding a row's costs in one vector, together raised its speed on ten circuits from 3.9 to 6.4 times PyMatching's. Those were single runs on a busy machine. The edges are the same.
 
 **The circuit.** A slow check's edge in time spans several rounds, so a round of the model is one period of the links, and the detectors' time coordinate counts those. The entry then states the bulk's rounds, as a file does. An endless shot has no such ratio, and is refused.
 With perfect local gates, its error model is that of an independently written circuit, error for error, on 72 settings.

@@ -111,7 +111,7 @@ class Bundler {
       return weight_of(chance);
     };
     Bundles::Lead& lead = out_.leads.emplace_back(Bundles::Lead{first, at(first).part, sum(0)});
-    for (PartSet index = 0; index < lead.guided.size(); index++) lead.guided[index] = sum(index << 1 | 1);
+    for (size_t index = 0; index < lead.guided.size(); index++) lead.guided[index] = sum(index << 1 | 1);
     return out_.leads.size() - 1;
   }
 

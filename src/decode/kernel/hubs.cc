@@ -46,7 +46,8 @@ bool couples(State& state, uint32_t name, Offset shape) {
   const uint32_t far = name / 16 * 16 + state.tables->at<Shape>(shape)->steps[name % 16];
   if (state.cells[far / 16] % 16 != far % 16) return false;
   PartState& part = *state.part;
-  if (name < far) part.toggles.room(part.toggle_count + 1)[part.toggle_count++] = name;
+  uint32_t* const toggles = part.toggles.room(part.toggle_count + 1);
+  if (name < far) toggles[part.toggle_count++] = name;
   return true;
 }
 
