@@ -23,6 +23,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A client that is safe in real programs](decisions/client-safety.md)
 - [The client's loop](decisions/client.md)
 - [The control plane](decisions/control-plane.md)
+- [Dead checks: bundles of parallel edges, found in each window](decisions/dead-checks.md)
 - [Delivery and failover](decisions/delivery.md)
 - [A device keeps one copy of its state](decisions/device-state.md)
 - [A device's measurements](decisions/device.md)
@@ -80,6 +81,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Sick, old and foreign disks in the log](decisions/sick-disks.md)
 - [Sick and crowded nodes](decisions/sick-nodes.md)
 - [Simulating a whole cluster](decisions/simulator.md)
+- [Slow, lossy links: hubs pair, and heralds erase edges](decisions/slow-lossy-links.md)
 - [Reboots under Slurm](decisions/slurm.md)
 - [A node on more than one thread](decisions/socket-threads.md)
 - [Soft input](decisions/soft-input.md)
@@ -271,7 +273,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [`rounds_per_shot` was unchecked for passes of several rounds, and in C++](bugs/decoding/bug-rounds_per_shot_counts_passes_of_several_rounds.md)
 - [`rounds_per_shot` silently counted other rounds than the circuit's](bugs/decoding/bug-rounds_per_shot_counts_the_circuits_rounds.md)
 - [A perfect last round shifted the shots of a circuit without coordinates](bugs/decoding/bug-rounds_per_shot_suits_a_perfect_last_round.md)
-- [Checks that are dead for a few rounds cost union-find up to twice the errors: not fixed](bugs/decoding/bug-short_dead_stretches_cost_plain_nothing.md)
+- [Checks that are dead for a few rounds cost union-find up to twice the errors](bugs/decoding/bug-short_dead_stretches_cost_plain_nothing.md)
 - [Streams ignored the stop rules of overlapping entries](bugs/decoding/bug-streams_meet_the_stop_rules_of_overlapping_entries.md)
 - [The restores' ledger waived every loss under the log's exception](bugs/decoding/bug-the_ledger_waived_too_much.md)
 - [A longer model's `rounds` gave other shots than its own](bugs/decoding/bug-the_longer_models_rounds_give_its_shots.md)
