@@ -16,15 +16,16 @@ StreamTaker::StreamTaker(NodeId self, uint32_t replicas, Loop& loop, GeneratorLi
           self, [&links](NodeId to, const TakeoverMail& mail) { links.send(Topic::kStreams, to, mail); },
           [&links, self](const ReplaceReplica& move) { links.send(Topic::kHost, self, ToHost(move)); },
           loop.now()),
-      timer_(loop.make_timer([this] { tick(); })) {
+      timer_(loop.make_timer([this] { tick(); })),
+      hurry_(loop.make_timer([this] { takeover_.hurry(loop_.now()); })) {
   const auto on_mail = [this](NodeId from, ByteView mail) {
     // Mail comes on the other's link, so the last of a generator that has ended may follow the news of that.
     if (links_.is_up(from)) takeover_.on_mail(from, unpack<TakeoverMail>(mail), loop_.now());
-    if (takeover_.has_news()) timer_->set(loop_.now());
+    if (takeover_.has_news()) hurry_->set(loop_.now());
   };
   const auto on_down = [this](NodeId node) {
     takeover_.on_down(node, loop_.now());
-    timer_->set(loop_.now());
+    hurry_->set(loop_.now());
   };
   links.listen(Topic::kStreams, {.on_mail = on_mail, .on_down = on_down});
   timer_->set(loop.now());

@@ -44,6 +44,7 @@ class StreamTaker {
       replicas_;  ///< A stream's news may come before the catalog that has it.
   Takeover takeover_;
   const std::unique_ptr<Timer> timer_;
+  const std::unique_ptr<Timer> hurry_;
   const std::shared_ptr<Takeover*> alive_ = std::make_shared<Takeover*>(&takeover_);
 };
 

@@ -255,6 +255,10 @@ void Takeover::tick(Time now) {
   const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
   crew_.measure({gap, streams_lateness_, work_, gauges_, is_warm, has_started}, now);
   if (crew_.health() != before) log_info("this machine is {}", crew_.describe(now));
+  review(now);
+}
+
+void Takeover::review(Time now) {
   bool beats = now >= next_beat_;
   for (auto& [node, peer] : peers_) {
     if (!std::exchange(peer.vouches, crew_.present(node, now) != nullptr) || peer.vouches) continue;

@@ -53,8 +53,10 @@ class Takeover {
   void on_down(NodeId node, Time now);
   /// A share has something to tell that can't wait for the next beat.
   void look_at_shares();
-  /// Call it every `kTick`, and at once if it `has_news`.
+  /// Call it every `kTick`. It takes any longer gap for a stall.
   void tick(Time now);
+  /// Acts on votes and closed links, which would otherwise wait for the next tick.
+  void hurry(Time now) { review(awake(now)); }
   bool has_news() const { return has_news_; }
 
   Health health() const { return crew_.health(); }
@@ -91,6 +93,7 @@ class Takeover {
 
   /// The time, less this generator's own stalls. Nobody else is to blame for what it missed in those.
   Time awake(Time now);
+  void review(Time now);
   void on_beat(NodeId from, const Beat& beat, Time now);
   /// Those that end count as progress until the peer's last beat.
   void set_claims(NodeId node, std::vector<Claim> claims, std::optional<Time> closed_at);
