@@ -35,7 +35,12 @@ The kills show what acting at once gains, and the other rows mostly the shorter 
 ## What failed
 
 **Batons to both heirs, always.** A baton has about 1.3 kB. On links of 20 kB/s the second copy delayed the beats, which raised the patience, and `JobOnSlowLinks.StillMovesTheStreamsOfAMachineThatIsCutOff` failed on 8 seeds of 12.
-Now none is sent while most beats are late. That test's limit is passed on 3 seeds of 40, and was on 4 of 40 before these changes.
+Now the second heir gets none while most beats are late. That test fails on 4 seeds of 40, as it did before these changes.
+
+**No batons at all on full links.** Beats were then so prompt that a machine with a full link passed for a stranded one, and lost a stream: on 1 seed of 24, against none of 40.
+
+**An early tick for each vote.** Ticks also measure stalls, so votes are now acted on without one. I blamed this for `VirtualMachines.SoDoThree`, wrongly. That test's load lay between 0.95 and 1.15 of the most that two machines may be given, so the faults' timing decided it.
+With room to spare it passes on 8 seeds of 8.
 
 **A test that passed by luck.** `worst_lag_in` took a stream for stalled only if it got no correction at all. One that came just after the fault hid a stall of 3 s. It now looks at the second half of the time.
 

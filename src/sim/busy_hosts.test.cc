@@ -88,7 +88,13 @@ TEST_F(VirtualMachines, TwoThatStallAtOnceBothLoseTheirStreams) {
   EXPECT_EQ(takeovers, 0);
 }
 
-TEST_F(VirtualMachines, SoDoThree) {
+/// Two of them have room for all streams. With four units each they would be just at `TakeoverPolicy::kFull`.
+struct RoomyMachines : VirtualMachines, testing::WithParamInterface<uint64_t> {
+  RoomyMachines() : VirtualMachines(5, 5, 0, kStreams, GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RoomyMachines, testing::Range<uint64_t>(0, 3));
+
+TEST_P(RoomyMachines, ThreeThatStallAtOnceAllLoseTheirStreams) {
   std::vector<std::shared_ptr<void>> faults;
   for (const NodeId node : {0, 1, 2}) faults.push_back(stutter(cluster, node, 60ms, 170ms + 23ms * node));
   cluster.world.run_for(3s);

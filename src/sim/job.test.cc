@@ -67,7 +67,8 @@ struct JobOnSlowLinks : testing::Test {
     moves = 0;
   }
 
-  Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0), {.log = {}}};
+  Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0),
+                  {.log = {}, .tracing = setting("SEAMGRID_TRACE", 0) != 0}};
   Job job{cluster,
           {.streams = kStreams,
            .clocked_shots = 1'000'000,

@@ -240,10 +240,10 @@ std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
 
 void Takeover::bequeath(const KnownStream& stream) {
   const Blob& baton = watches_.at(stream.record.id).baton;
-  // On full links, batons would delay the beats that a takeover waits for.
-  if (baton.size() == 0 || !crew_.has_prompt_links()) return;
-  for (const std::optional<NodeId> heir : {stream.heir, stream.second_heir}) {
-    if (heir) unsent_batons_[*heir].states[stream.record.id] = baton;
+  // On full links, a second copy would delay the beats that a takeover waits for.
+  const std::optional<NodeId> second = crew_.has_prompt_links() ? stream.second_heir : std::nullopt;
+  for (const std::optional<NodeId> heir : {stream.heir, second}) {
+    if (heir && baton.size() != 0) unsent_batons_[*heir].states[stream.record.id] = baton;
   }
 }
 
