@@ -52,7 +52,7 @@ The rules:
 ## Who holds, and when to hedge
 
 The holders are the decoding node and two others, by a hash of the stream and the node. If the oldest uncommitted batch has waited 1.5 times the median commit, plus 4 ms, every replica gets it.
-The majority that answers first then holds the stream for 4 s. So nothing judges a machine: one that stalls loses the race, and is tried again later.
+The majority that answers first then holds the stream for 4 s.
 
 Rejected on paper: to add one replica for each late holder takes two waits when a holder and a spare die together. To mark late holders, and fall back to full copies when too few are left, would give full copies whenever the writer itself is paused.
 The wait has no ceiling, or an overloaded cluster would hedge every batch just when it can least afford to.
@@ -60,7 +60,18 @@ The wait has no ceiling, or an overloaded cluster would hedge every batch just w
 **A wrong guess:** that the winners of a race would do as holders. The reader gets the bytes anyway, so each race that it lost left four copies. In the log's simulator, whose disks stall in 2% of their writes, that made 3.93 copies of each batch.
 A reader now takes its place back with the first commit that it is part of, which gives 3.31.
 
+**Another:** that races alone would keep a stalling machine out. On five separate machines, with one stopped for 40 ms of every 100 and another host noisy, 250 to 320 of 400 streams were late in every second. Full copies were late only for the first two.
+The likely cause is that the stopping machine wins the races that fall in its good 60 ms. So a client's writers now share a memory of about 2 s (`Punctuality`). A node whose share of late answers is over twice the best node's, plus 4%, holds nothing. If fewer than a majority are left, all get the bytes.
+The simulator didn't reproduce that failure, and shows little gain: with two machines stalling, 9.2% of corrections took over 30 ms with the memory and 10.7% without, on builds some commits apart. Its disks' stalls dominate, since calm runs have 8 to 9%. A test that expected thin entries to match full copies there (0.6%) failed, and wasn't kept.
+
 ## What it gains and costs
+
+One cell of the big night on five separate 8-core machines with noisy hosts, one run each, before `Punctuality`. Cores are a machine's mean:
+
+| `job_copies` | Cores in all | The node | The network and the rest | Median / p99 lag, ms |
+|---|---|---|---|---|
+| `"all"` | 4.09 | 0.72 | 1.12 | 21 / 40 |
+| `"majority"` | 3.79 | 0.59 | 0.91 | 24 / 61 |
 
 Five local nodes with TLS, on four busy cores. A job with one machine's part of the big night (124 streams) at a fifth of its rates, 14 s of each run, in turn. Units are left out.
 
@@ -92,3 +103,6 @@ Five copies hide any two stalls for nothing. With three, each stall of a holder 
 - Taking each of the three rules out of the product fails a test in `thin_entries.test.cc`. Without rule 2, 24 random seeds still passed, so the directed tests are what guards it.
 - `saved` in a node's report first stopped at the first thin entry. `status` would then have waited for ever for every thin replica.
 - Rule 2 could deadlock. After a power loss on disks with under 128 MiB free, thin replicas waited for room to fill, which only a consumer could make, and it waited for their votes. A replica whose vote is needed may now use that room.
+- A tester found that a stream stayed thin after the cluster shrank to three machines. The writer now goes by its present replicas.
+- An heir asked one peer at a time for bytes, and waited out each dead one. It now asks all at once. The worst lag after two power losses was 309 ms before and 229 after, for one seed, and small changes move it as much.
+- Of 10,000 seeds of the log's simulator, none lost a round or stalled. Two, 10677 and 18363, ended with a node reporting a loss that never was. That [happens with full copies too](../bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md), about as rarely, but these two weren't traced. Before `Punctuality`, 600 seeds with unseen rollbacks and 600 stories of the whole cluster passed too.
