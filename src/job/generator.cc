@@ -25,9 +25,9 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
       links_(loop_, machine.network(), setup.cluster, own_member(setup),
              std::bind_front(&JobGenerator::on_node_news, this)),
       stripe_post_(self_, loop_, links_,
-                   [this](NodeId from, StripeMail mail) {
+                   [this](NodeId from, const StripeMail& mail) {
                      if (const auto run = runs_.find(mail.run); run != runs_.end() && run->second.share)
-                       run->second.share->on_stripe_mail(from, std::move(mail));
+                       run->second.share->on_stripe_mail(from, mail);
                    }),
       taker_(self_, setup.replicas, loop_, links_),
       follower_(

@@ -115,8 +115,8 @@ class CheckedConsumer final : public seamgrid::Consumer {
     CorrectionBatch batch = std::move(unread_.front());
     unread_.pop_front();
     last_batch_ = std::exchange(read_until_, batch.extent.end());
-    if ((freed_ += wire::cost_of(batch)) >= ConsumerCore::kRoom / 4)
-      core_.make_room(std::exchange(freed_, 0));
+    freed_ += wire::cost_of(batch);
+    if (freed_ >= ConsumerCore::kRoom / 4) core_.make_room(std::exchange(freed_, 0));
     return batch;
   }
   bool finished() const override { return false; }
@@ -273,7 +273,8 @@ Share::Look WatchedShare::look() {
   return look;
 }
 
-void WatchedShare::on_stripe_mail(NodeId from, StripeMail mail) {
+void WatchedShare::on_stripe_mail(NodeId from, const StripeMail& sent) {
+  StripeMail mail = sent;
   const JobOptions& options = job_.options();
   plant(options.stripe_bug, mail);
   if ((job_.loses_mail && job_.loses_mail(mail)) || world_.chance(options.mail_mishaps))
@@ -282,7 +283,7 @@ void WatchedShare::on_stripe_mail(NodeId from, StripeMail mail) {
     world_.count("stripe mail repeated");
     RunShare::on_stripe_mail(from, mail);
   }
-  RunShare::on_stripe_mail(from, std::move(mail));
+  RunShare::on_stripe_mail(from, mail);
 }
 
 void WatchedShare::start(Time time) {

@@ -32,7 +32,7 @@ class WatchedShare final : public RunShare {
 
   void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
   Look look() override;
-  void on_stripe_mail(NodeId from, StripeMail mail) override;
+  void on_stripe_mail(NodeId from, const StripeMail& sent) override;
   void start(Time time) override;
   void on_progress(const JobProgress& progress) override;
 

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 /// One striped stream of 1,000 rounds a second on five machines. `Job` compares its edges, each of its
 /// cursors and its result with those of the same stream unstriped.
 struct Striped {
-  explicit Striped(JobOptions options, const Limits& limits = {})
+  explicit Striped(const JobOptions& options, const Limits& limits = {})
       : cluster(setting("SEAMGRID_FIRST_SEED", 0),
                 {.nodes = 5, .limits = limits, .log = {}, .tracing = setting("SEAMGRID_TRACE", 0) != 0}),
         job(cluster, options) {

@@ -220,12 +220,12 @@ void RunShare::add_stream(const StreamRecord& stream, std::optional<Time> last_p
   set_moving(index);
 }
 
-void RunShare::send_stripe_mail_by(SendStripeMail send) {
+void RunShare::send_stripe_mail_by(const SendStripeMail& send) {
   const std::lock_guard lock(mutex_);
-  send_stripe_mail_ = std::move(send);
+  send_stripe_mail_ = send;
 }
 
-void RunShare::on_stripe_mail(NodeId from, StripeMail mail) {
+void RunShare::on_stripe_mail(NodeId from, const StripeMail& mail) {
   if (!std::ranges::binary_search(run_->heads, mail.head)) throw Error("stream {} isn't striped", mail.head);
   uint32_t first = mail.head;
   uint32_t count = 1;

@@ -30,8 +30,8 @@ class RunShare : public Share {
   void release(uint32_t stream) override;
   Look look() override;
 
-  void send_stripe_mail_by(SendStripeMail send) override;
-  void on_stripe_mail(NodeId from, StripeMail mail) override;
+  void send_stripe_mail_by(const SendStripeMail& send) override;
+  void on_stripe_mail(NodeId from, const StripeMail& mail) override;
   void start(Time time) override;
   void let_go() override;
   void on_progress(const JobProgress& progress) override;

@@ -69,9 +69,9 @@ class Share {
   // For the generator.
 
   /// Call it before any bid.
-  virtual void send_stripe_mail_by(SendStripeMail /*send*/) {}
+  virtual void send_stripe_mail_by(const SendStripeMail& /*send*/) {}
   /// Throws `Error` if it is malformed.
-  virtual void on_stripe_mail(NodeId /*from*/, StripeMail /*mail*/) {}
+  virtual void on_stripe_mail(NodeId /*from*/, const StripeMail& /*mail*/) {}
   /// Starts the clocks at that time. If it differs from the last call's, the streams are let go.
   virtual void start(Time time) = 0;
   /// Leaves its streams to other generators, those that it is bidding for too.
