@@ -46,6 +46,15 @@ Eight segments to a stripe weigh the repeated work, which falls with the width, 
 |---|---|
 | Split, cut short, decoded and merged, against the reference: 930 stories, four rules, a period of 3, finite shots | All equal |
 | Five bugs planted there: no lead-in, a short one, no stub, a void stripe, a trimmed stub | Each caught, in every run of `stripes_test` |
-| The simulator, with racing, paused and crashed producers and consumers, faults and quotas | 4,800 seeds pass |
+| The simulator, with racing, paused and crashed producers and consumers, faults and quotas | Seeds 0 to 9,999 pass |
 | Four bugs planted in the client, by `experiments/stripe-bugs/plant.py` | Acknowledging past a hole fails seed 1, adding a set unconditionally seed 2, trimming before saving seed 0, and taking no substream back seed 53. |
+| Real nodes, five endless shots with slow or lossy links, or the rule `matching` | The same edges as in process |
 | Real nodes: a node's death, `machine replace`, a quota of 1 MiB, `recover` from one disk, gaps | The same predictions as in process, once each |
+
+**Cost.** A sweep of one endless d=51 stream at 0.1% and 50,000 rounds a second, for 6 s, on three local nodes that share four cores of a busy machine. The runs alternated, and each pair had the same defects and nothing wrong.
+The scatter hides any cost under about a fifth, so this neither confirms nor refutes the prototype's 16%.
+
+| Substreams | Servers' CPU, ns a defect | Client's | Median lag, ms |
+|---|---|---|---|
+| 1 | 149, 121, 116 | 46, 42, 42 | 5.2, 3.8, 3.9 |
+| 3 | 143, 141, 117 | 54, 46, 42 | 4.4, 4.0, 3.8 |
