@@ -87,10 +87,10 @@ struct ClusterFile {
   uint32_t replicas = 0;
   /// `resume = "all"`: after a restart, a disk counts only once every node has confirmed it.
   bool resumes_with_all = false;
-  /// `job_copies = "majority"`: new jobs' streams with five replicas or more have thin entries. That sends
-  /// and saves three fifths of the bytes. It is off because it has yet to be compared on separate machines,
-  /// and an unread batch then has three copies and not five. Set it where the network or the disks limit a
-  /// job. See journal/decisions/thin-entries.md.
+  /// `job_copies = "majority"`: new jobs' streams have thin entries, from five replicas. That saves a third
+  /// of the bytes, and 0.3 of a machine's 4.1 busy cores. It is off because each stall of a holder then adds
+  /// lag, and a batch has three copies and not five. Set it where the network or the disks limit a job. See
+  /// journal/decisions/thin-entries.md.
   bool jobs_are_thin = false;
   Limits limits;
   /// The directory of certificates. Empty for a cluster without TLS, whose hosts are all loopback.
