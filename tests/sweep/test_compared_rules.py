@@ -30,7 +30,7 @@ def test_a_compared_rule_has_its_discards_and_each_observables_errors(
     assert f" {row.shots} {row.discards} {row.errors} " in " ".join(sweep.printed.split())
     own = {"L0": counts["L0"], "L1": counts["L1"], "discards": row.discards, "itemized": kept}
     same, plain = (
-        {key: counts[f"versus:seamgrid-{rule}-2:{key}"] for key in own} for rule in ("correlated", "plain")
+        {key: counts[f"versus:seamgrid-{rule}-8:{key}"] for key in own} for rule in ("correlated", "plain")
     )
     assert same == own
     assert plain == own | {"L0": pytest.approx(0.1 * kept, rel=0.07)}
