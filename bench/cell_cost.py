@@ -35,8 +35,14 @@ def main() -> None:
     add_flags(parser, scale=1)
     parser.add_argument("--warm_s", type=float, default=10, help="that aren't counted")
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--thin", action="store_true", help='sets job_copies = "majority"')
     options = parser.parse_args()
     with local_jobs(options) as cluster:
+        if options.thin:
+            cluster.run("down")
+            file = cluster.directory / "cluster.toml"
+            file.write_text('job_copies = "majority"\n' + file.read_text())
+            cluster.start_nodes()
         nodes = [node["pid"] for node in cluster.status()["nodes"]]
         job = cluster.submit()
         time.sleep(max(0, cluster.await_start(job) + options.warm_s - time.time()))
