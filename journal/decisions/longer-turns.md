@@ -1,7 +1,7 @@
 # Longer turns for jobs
 
 **With a cell's 620 streams at a tenth of their rates, nodes and generators take 0.54 to 0.72 of 0.4.0's CPU. At 0.7 of their rates they take 0.79 to 0.90, where the aim was 0.6.**
-Those figures include [envelopes](envelopes.md) and the local link, and not thin entries. A job's median lag rose from 8.5 to about 17 ms.
+Those figures include [envelopes](envelopes.md) and the local link, and not thin entries, [with which](#with-thin-entries) they are 0.56 to 0.64, and 0.67 to 0.72. A job's median lag rose from 8.5 to about 17 ms.
 
 ## The problem
 
@@ -44,6 +44,18 @@ These are a machine's, each second, at a tenth of the rates. They come from sing
 | Wake-ups: the node's loop; its disk; the workers | 2,260; 6,790; 1,510 | 730; 2,220; 1,440 | 490; 1,210; 930 |
 
 The last column also has the local link, which takes one link of five out of the count of writes. Long turns alone, at the full rates with slowed clocks, took 2.18 cores to 1.90.
+
+## With thin entries
+
+The same set-up with another seed, a later commit (6c886c09) and `--thin`, in three passes in turn with 0.4.0. The last two rows are `bench/reaction.py`, whose streams are outside any job.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Cores at 0.7 of the rates | 2.05, 1.84, 1.96 | 1.38, 1.33, 1.41 |
+| Its lag, ms: median; worst stream's p99 | 9.1, 8.7, 9.6; 28, 18, 22 | 17.4, 17.2, 17.3; 30, 28, 29 |
+| Cores at a tenth | 1.06, 1.00, 1.03 | 0.59, 0.64, 0.60 |
+| Median lag with `low_latency`, ms | 2.13, 2.03, 2.21 | 1.84, 1.89, 1.86 |
+| Median lag beside half of the night, ms | 6.72, 5.86, 6.11 | 6.14, 6.08, 6.18 |
 
 ## What it costs
 

@@ -290,7 +290,9 @@ class PartConsumer {
   bool has_more() {
     const size_t before = unread_.size();
     try {
-      if (!damage_ && (arrived_ || (arrived_ = handle().read(Duration::zero())))) add_arrived();
+      if (damage_) return false;
+      if (!arrived_) arrived_ = handle().read(Duration::zero());
+      if (arrived_) add_arrived();
     } catch (const Error&) {
       return false;
     }
