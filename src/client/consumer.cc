@@ -52,7 +52,7 @@ void ConsumerHandle::publish() {
   const Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
   if (std::exchange(saved_confirms_, status.confirmed) != status.confirmed)
     last_saved_ = thread_.core().loop().now();
-  status_.publish(Status(status));
+  status_.publish(status);
   changed_.notify();
   const bool over = status.ended || !status.undecodable.empty() || !status.failure.empty();
   if (over && !std::exchange(told_end_, true) && on_readable_) on_readable_();

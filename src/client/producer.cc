@@ -44,17 +44,16 @@ ProducerHandle::~ProducerHandle() {
 }
 
 void ProducerHandle::publish() {
-  Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
-  const Round acknowledged = status.acknowledged;
+  const Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
   if (status.failure.empty()) {
     if (status.settled_cost != released_cost_) last_saved_ = thread_.core().loop().now();
     window_->add(-int64_t(status.settled_cost - std::exchange(released_cost_, status.settled_cost)));
   } else {
     window_->clear();
   }
-  status_.publish(std::move(status));
+  status_.publish(status);
   changed_.notify();
-  if (on_acknowledged_) on_acknowledged_(acknowledged);
+  if (on_acknowledged_) on_acknowledged_(status.acknowledged);
 }
 
 void ProducerHandle::watch(const std::function<void(Round)>& on_acknowledged) {
