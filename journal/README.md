@@ -373,6 +373,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A lead that couldn't act kept leading](bugs/jobs/bug-a_full_disk_on_one_node_stops_no_job.md)
 - [A generator that was short of memory aborted](bugs/jobs/bug-a_generator_outlives_a_lack_of_memory.md)
 - [A generator that kept being killed kept its streams](bugs/jobs/bug-a_generator_that_is_killed_for_memory_keeps_no_stream.md)
+- [A generator that misses a run's start lets its streams go](bugs/jobs/bug-a_generator_that_misses_the_start_lets_its_streams_go.md)
 - [A hung node's streams ignored `max_errors`](bugs/jobs/bug-a_hung_node_does_not_defeat_max_errors.md)
 - [New streams were placed on machines that are down, full or cut off](bugs/jobs/bug-a_job_avoids_machines_that_are_down.md)
 - [A job on links of twice its load collapsed after a long power loss](bugs/jobs/bug-a_job_catches_up_after_a_long_power_loss.md)

@@ -220,6 +220,10 @@ bool JobGenerator::is_unable(RunTag run) const {
   return is_witness_ || !host_.can_save_pieces || !loader_[run].failure.empty();
 }
 
+bool JobGenerator::may_have_missed_start(RunTag run) const {
+  return loop_.now() > followed_at_ + Policy::kNodeSilence && !starts_.start_of(run);
+}
+
 void JobGenerator::tend(RunTag tag, Run& run) {
   const Time now = loop_.now();
   if (const RunLoader::Run& loaded = loader_[tag]; !run.share) {
@@ -238,7 +242,7 @@ void JobGenerator::tend(RunTag tag, Run& run) {
   if (now >= run.paced_at + JobPolicy::kCountEvery)
     std::tie(run.pace, run.paced_at) = std::pair(run.share->take_pace(), now);
   tell_join_ends(tag, run);
-  if (now > heard_node_at_ + Policy::kNodeSilence) run.share->let_go();
+  if (now > heard_node_at_ + Policy::kNodeSilence || may_have_missed_start(tag)) run.share->let_go();
   if (now >= run.asked_for_counts_at + Policy::kAskForCountsEvery && run.share->lacks_counts(now)) {
     run.asked_for_counts_at = now;
     follower_.ask_for_counts(tag);
@@ -260,6 +264,7 @@ std::map<RunTag, Share*> JobGenerator::ready_shares() const {
     const JobRun& record = job.current();
     if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
     if (record.state == RunState::kRunning && !starts_.start_of(record.tag)) continue;
+    if (may_have_missed_start(record.tag)) continue;
     ready[record.tag] = runs_.at(record.tag).share.get();
   }
   return ready;

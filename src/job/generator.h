@@ -58,6 +58,9 @@ class JobGenerator {
   void step();
   /// See `RunReport`.
   bool is_unable(RunTag run) const;
+  /// Whether the run may have started unknown to this generator, whose node has long not heard etcd. It would
+  /// then hold its streams without ever feeding them.
+  bool may_have_missed_start(RunTag run) const;
   void tend(RunTag tag, Run& run);
   /// Says which of the run's heads its node shows as done, so that their substreams end.
   void tell_join_ends(RunTag tag, Run& run);

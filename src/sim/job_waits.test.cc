@@ -101,5 +101,18 @@ TEST(JobWaits, ForTheMajorityIfTheRestReachOnlyItsCatalog) { expect_no_counts_by
 
 TEST(JobWaits, ForTheMajorityThoughTheRestAreMostVoters) { expect_no_counts_by_three(3); }
 
+TEST(JobThatIsOpening, EndsThoughAGeneratorWithStreamsLosesEtcdBeforeTheStart) {
+  Cluster cluster(1, {});
+  Job job(cluster, {.unlogged_points = 0});
+  cluster.found();
+  job.submit();
+  cluster.await(30s, "a stream on node 2", [&] {
+    return std::ranges::count(job.streams(), std::optional<NodeId>(2), &Stream::generator) != 0;
+  });
+  ASSERT_EQ(job.record().state, RunState::kOpening);
+  const std::shared_ptr<void> cut = cluster.server(2).put_etcd_on_side(1);
+  cluster.await(60s, "the job's end", [&] { return job.is_over(); });
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator
