@@ -18,7 +18,8 @@ from typing import Any
 @dataclass
 class Census:
     copies: Counter[int] = field(default_factory=Counter)  # How many batches have each number of copies.
-    holders: Counter[frozenset[int]] = field(default_factory=Counter)  # And each set of holders.
+    # The same for each set of holders, of the batches that some other disk has without their bytes.
+    holders: Counter[frozenset[int]] = field(default_factory=Counter)
     short: list[str] = field(default_factory=list)  # The batches that are on no majority.
 
 
@@ -41,9 +42,11 @@ def count_copies(holdings: dict[int, str], acknowledged: dict[int, int] | None =
             if entry["held"] and node in replicas:
                 held[entry["hash"]].add(node)
         needed = {e["hash"]: e["end"] for _, e in entries if e["committed"] and e["end"] > needed_from}
+        thin = {entry["hash"] for _, entry in entries if not entry["held"]}
         for mark, end in needed.items():
             census.copies[len(held[mark])] += 1
-            census.holders[frozenset(held[mark])] += 1
+            if mark in thin:
+                census.holders[frozenset(held[mark])] += 1
             if 2 * len(held[mark]) <= len(replicas):
                 census.short.append(f"stream {stream}, before round {end}: only on {sorted(held[mark])}")
         safe = [e["end"] for _, e in entries if 2 * len(held[e["hash"]]) > len(replicas)]

@@ -48,6 +48,19 @@ def census_of(cluster: Cluster) -> Census:
     )
 
 
+def kill_amid_thin_entries(cluster: Cluster) -> frozenset[int]:
+    """Kills all nodes, and returns three that alone hold some batches. Just after a cursor, none may."""
+    for _ in range(10):
+        kill_all(cluster)
+        census = census_of(cluster)
+        assert not census.short
+        for nodes, _ in census.holders.most_common():
+            if len(nodes) == 3:
+                return nodes
+        cluster.up("--units", 1)
+    raise AssertionError("no batch was ever on just three disks")
+
+
 def assert_exact(job: Job, directory: Path) -> None:
     undisturbed = Sweep(directory / "undisturbed", {**STREAMS, "rate": 200_000}, seed=7).run(None)
     assert counts(job.finish()) == counts(undisturbed)
@@ -58,12 +71,7 @@ def test_a_job_outlives_the_loss_of_all_nodes_and_then_of_two_disks(
 ) -> None:
     cluster = make_thin(5)
     job = start_job(cluster, tmp_path)
-    kill_all(cluster)
-    census = census_of(cluster)
-    assert not census.short
-    assert census.copies[3] > 0
-
-    for node in (1, 3):
+    for node in sorted(kill_amid_thin_entries(cluster))[:2]:
         shutil.rmtree(cluster.directory / f"node{node}")
     cluster.up("--units", 1)
     assert_exact(job, tmp_path)
@@ -74,8 +82,7 @@ def test_a_job_runs_again_the_streams_that_lost_all_their_holders(
 ) -> None:
     cluster = make_thin(5)
     job = start_job(cluster, tmp_path)
-    kill_all(cluster)
-    for node in next(nodes for nodes, _ in census_of(cluster).holders.most_common() if len(nodes) == 3):
+    for node in kill_amid_thin_entries(cluster):
         shutil.rmtree(cluster.directory / f"node{node}")
     for node in range(5):
         start(cluster, node)
