@@ -48,7 +48,31 @@ These lost, on 30 slices, in six runs each on a host that moved one run by 10%. 
 | A letter's first line is fetched for writing with the others | 1.07 |
 | The writer owns the next letter's lines in advance, and the reader fetches only the first | 1.01 |
 | Even cuts, not cuts by the units' speeds | 1.02 |
-| 19 slices; 24 | 0.99; 0.96. So the planner now takes 24. |
+| 19 slices; 24 | 0.99; 0.96. So the planner now takes 23. |
+
+## Result
+
+**The time is still not flat, and hardly better.** `bench distance --windows 200` on that Zen 3, in five runs in turn, with all of the above. Each cell is the median run in µs a round, with the worst in brackets.
+
+| | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| d=15: 0.4.0 | 0.91 (1.31) | 1.52 (2.23) | 2.52 (3.63) |
+| Now | 1.22 (1.41) | 1.53 (2.23) | 2.49 (2.79) |
+| d=39: 0.4.0 | 1.14 (1.20) | 1.85 (1.97) | |
+| Now | 1.16 (1.25) | 1.83 (2.07) | |
+| d=51: 0.4.0 | 1.18 (1.26) | 2.39 (2.58) | 3.92 (4.74) |
+| Now | 1.17 (1.24) | 2.12 (2.33) | 3.86 (4.34) |
+| Now, over 0.4.0's | 0.99 | 0.89 | 0.98 |
+| Now, over the quicker d=15 | 1.29 | 1.40 | 1.55 |
+
+The two programs' ranges overlap in every column. In the first table, 0.4.0 took 2.12 at 0.3% too, so don't count on the 0.89.
+
+At 0.1%, d=15 takes either about 0.88 or about 1.3. The slow kind came in three runs of five now, and in one of five before. We suspect that the host puts the unit and the pool on one physical core, but **haven't ruled out a regression.**
+
+Beside five busy loops, d=51 at 0.1% took 1.12 to 1.28, with a p99 of 1.5 to 2.2, where one unit takes 5.0.
+
+On three nodes of ten units, `hardware-clock` had a p99 lag of 18, 11, 14, 21 and 13 ms in runs of 5 s, against 0.4.0's 17, 25 and 17.
+One run of `wide-night` for 12 s didn't hold: 46 of its 120 streams had over 1% of their rounds late, counting their first and last windows. We didn't run 0.4.0 beside it.
 
 ## Not built: slices that start as their rounds come
 
