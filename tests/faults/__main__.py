@@ -31,6 +31,8 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--all_threads", action="store_true", help="give nodes threads for sockets and the pool")
     run.add_argument("--resume_all", action="store_true", help='set resume = "all"; roll-back then reboots')
     run.add_argument("--count_copies", action="store_true", help="check the disks after each fault")
+    run.add_argument("--job_copies", choices=("all", "majority"), help="the cluster file's key")
+    run.add_argument("--jobs_alone", action="store_true", help="no other load, so that turns are long")
     watching = verbs.add_parser("watch", help="record traffic on a cluster that you harm yourself")
     watching.add_argument("--cluster", type=Path, required=True)
     watching.add_argument("--seconds", type=float, default=300)
@@ -61,6 +63,7 @@ def _record(args: argparse.Namespace) -> Path:
         return watch(args.cluster, args.out, seconds=args.seconds, **load)
     faults = [FAULTS[name] for pattern in args.only for name in fnmatch.filter(FAULTS, pattern)] * args.times
     faults = [fault for fault in faults if not (args.racks and fault.changes_machines)]
+    faults = [fault for fault in faults if not (args.jobs_alone and fault.needs_clients)]
     if not (faults := faults[args.part[0] - 1 :: args.part[1]]):
         sys.exit(f"no fault matches {args.only}; --help lists them")
     isolate()
@@ -74,6 +77,8 @@ def _record(args: argparse.Namespace) -> Path:
         all_threads=args.all_threads,
         racks=args.racks,
         rich_jobs=True,
+        job_copies=args.job_copies,
+        jobs_alone=args.jobs_alone,
         resumes_with_all=args.resume_all,
         counts_copies=args.count_copies,
         **load,

@@ -31,8 +31,8 @@ def check_disks(machines: Machines, traffic: Traffic, paused: Collection[int] = 
     streams = [stream for stream in before if stream["id"] in lasted]
     rounds = {s["id"]: max(s["acknowledged"], told.get(s["name"], 0)) for s in streams}
     census = count_copies(holdings, rounds)
-    of_jobs = sum(stream["name"].startswith("job") and stream["acknowledged"] > 0 for stream in streams)
+    of_jobs = sum(stream["name"].startswith("job") and stream["unread_bytes"] > 0 for stream in streams)
     print(f"  batches by their copies: {dict(census.copies)}; {len(streams)} streams, {of_jobs} of jobs")
     traffic.note("copies", copies=census.copies, streams=len(streams), job_streams=of_jobs)
-    for message in census.short if census.copies else ["the disks hold no batch"]:
+    for message in census.short if census.copies or not streams else ["the disks hold no batch"]:
         traffic.note("problem", promise="durable", message=message)

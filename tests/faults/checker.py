@@ -118,6 +118,8 @@ def _check_jobs(record: list[Event]) -> Iterator[Violation]:
 def check(folder: Path, record: list[Event], streams: Iterable[Stream] = STREAMS) -> list[Violation]:
     found = [Violation(event["promise"], event, event["message"]) for event in of_kind(record, "problem")]
     found += _check_jobs(record)
+    if of_kind(record, "jobs_alone"):
+        return found
     edges = [event["time"] for event in of_kind(record, "majority_lost", "majority_back")]
     outages = list(zip(edges[::2], [*edges[1::2], float("inf")], strict=False))
     found += check_devices(folder, record, outages)

@@ -42,6 +42,10 @@ def _lengthened(entry: dict[str, Any], times: int) -> dict[str, object]:
     return entry | {key: entry[key] * factor for key, factor in factors.items() if key in entry}
 
 
+def usual_streams(*, is_rich: bool, length: int) -> list[dict[str, object]]:
+    return [_lengthened(entry, length) for entry in _STREAMS + _RICH_STREAMS * is_rich]
+
+
 def _results(report: Any) -> dict[str, object]:
     estimates = [point for point in report["points"] if point.get("estimator") == "splitting"]
     return counts(report) | {p["strong_id"]: (p["splitting"]["runs"], p["per_shot"]) for p in estimates}
@@ -49,9 +53,9 @@ def _results(report: Any) -> dict[str, object]:
 
 class JobLoad:
     def __init__(
-        self, cluster_file: Path, directory: Path, seed: int, note: Recorder, *, is_rich: bool, length: int
+        self, cluster_file: Path, directory: Path, seed: int, note: Recorder, streams: list[dict[str, object]]
     ) -> None:
-        self._streams = [_lengthened(entry, length) for entry in _STREAMS + _RICH_STREAMS * is_rich]
+        self._streams = streams
         self._cluster = Cluster(cluster_file.parent)
         self._cluster.file = cluster_file
         self._directory, self._seed, self._note = directory, seed, note

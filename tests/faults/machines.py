@@ -47,6 +47,7 @@ class Machines(Cluster):
         units: int = 2,
         all_threads: bool = False,
         racks: bool = False,
+        job_copies: str | None = None,
         resumes_with_all: bool = False,
     ) -> None:
         """With `racks`, there are `size` racks of two nodes, and each stream has a copy in each."""
@@ -65,6 +66,7 @@ class Machines(Cluster):
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
         lines += ['credentials = "credentials"'] * hosts.needs_credentials
         lines += [f"replicas = {replicas}"] * bool(replicas)
+        lines += [f'job_copies = "{job_copies}"'] * bool(job_copies)
         lines += ['resume = "all"'] * resumes_with_all
         self.file.write_text("\n".join([*lines, "[limits]", f"seal_after_s = {SEAL_AFTER_S}", ""]))
         if hosts.needs_credentials:

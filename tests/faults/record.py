@@ -19,7 +19,7 @@ that the cluster may have seen and nothing that it didn't say, wherever the clie
 | secured | device | `position`, which is acknowledged |
 | updated, flushed | device | `tally`, and an update's `shot` and last round, `until` |
 | fault, mended, whole | runner | `name` |
-| majority_lost, majority_back | runner | |
+| majority_lost, majority_back, jobs_alone | runner | |
 | job | runner | `state`, `failure`, `moves`, `changes`; `counts` and `rounds`, also `undisturbed_` |
 | copies | runner | `copies`: how many batches have each number of them; `streams`, `job_streams` |
 | problem | runner | `promise`, `message` |

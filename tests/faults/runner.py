@@ -8,6 +8,7 @@ from pathlib import Path
 
 from faults.check_disks import check_disks
 from faults.hosts import Loopback
+from faults.jobs_alone import JobsAlone
 from faults.machines import Machines
 from faults.scenarios import Fault, Scene, supersede
 from faults.traffic import TIMEOUT_S, Stuck, Traffic
@@ -62,6 +63,8 @@ def run_faults(
     all_threads: bool = False,
     racks: bool = False,
     rich_jobs: bool = False,
+    job_copies: str | None = None,
+    jobs_alone: bool = False,
     resumes_with_all: bool = False,
     counts_copies: bool = False,
 ) -> Path:
@@ -72,9 +75,14 @@ def run_faults(
         replicas=replicas,
         all_threads=all_threads,
         racks=racks,
+        job_copies=job_copies,
         resumes_with_all=resumes_with_all,
     )
-    traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s, rich_jobs=rich_jobs)
+    traffic = (
+        JobsAlone(machines.file, hosts.directory, seed)
+        if jobs_alone
+        else Traffic(machines.file, hosts.directory, seed, job_timeout_s, rich_jobs=rich_jobs)
+    )
     try:
         machines.start(machines.members)
         machines.expect_whole()

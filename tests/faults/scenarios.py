@@ -401,6 +401,10 @@ class Fault:
     def changes_machines(self) -> bool:
         return self.steps in (replaced, exchanged)
 
+    @property
+    def needs_clients(self) -> bool:
+        return self.steps in (clients_restarted, clients_superseded, producer_silent)
+
     def inflict(self, scene: Scene) -> contextlib.AbstractContextManager[None]:
         return contextlib.contextmanager(self.steps)(scene)
 

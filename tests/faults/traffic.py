@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from faults.devices import DEVICES, draw_measurements
-from faults.job_load import JobLoad
+from faults.job_load import JobLoad, usual_streams
 from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
 from harness import PROGRAM, seamgrid
@@ -54,7 +54,9 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
-        self._jobs = JobLoad(cluster_file, directory, seed, self.note, is_rich=rich_jobs, length=job_length)
+        self._jobs = JobLoad(
+            cluster_file, directory, seed, self.note, usual_streams(is_rich=rich_jobs, length=job_length)
+        )
         draw_samples(self.folder, seed)
         draw_measurements(self.folder, seed)
 
