@@ -31,6 +31,19 @@ Two things went wrong at first:
 - The boundary check at distance 3 only fell from 256 errors to 148, for `plain`'s 65. One fault still failed: its bundle backed two other edges, which together cost less than the true one. Counting a bundle's offers at half gave 61 for 173 on other shots, and 3,861 for 3,867 over eight more circuits. At 0.3 it was 60 and 3,871.
 - `ensemble` skipped its trials beside any bundle of eight edges, since they undo it in a repetition code. That cost surface codes up to 26% more errors, so now only models without backers skip them.
 
+**A third, found later: a lost data qubit beside a dead check.** The qubit's edges at ½ in A and B share its Y errors, so each starts at about ⅛ under a guide, until the other backs it. As loops they made no offers, and so were never free again.
+Taking out one piece at a time showed that: the halved evidence and the weights given back changed 2% at most, and the loops' own offers cured it. Dead edges now keep their start weight, which does better still.
+These are the default rule's errors in the same 20,000 shots, at distance 5, 0.3% and 10 rounds. Qubit 27 is lost, or 16 in the last row. Circuits with dead checks alone kept their counts.
+
+| Dead checks | Correlated PyMatching | 0.4.0 | Bundles at first | With the loops' offers | Dead edges stay free |
+|---|---|---|---|---|---|
+| 17, 26 | 864 | 881 | 1,033 | 877 | 776 |
+| 17 | 367 | 374 | 404 | 355 | 291 |
+| 26 | 695 | 768 | 889 | 798 | 652 |
+| 19, 26 | 732 | 774 | 895 | 770 | 677 |
+| 37 | 243 | 247 | 250 | 222 | 178 |
+| 17 | 409 | 460 | 494 | 395 | 305 |
+
 **What wasn't deleted.** Matching by costs without bundles is still the rule of stored streams, of soft leaks, of programs and of checks that are only nearly dead. Bundles are a layer on it.
 
 **Limits.** Gaps and the trials of `ensemble` know no bundles. An edge that leaves the window is in none. The reference shares `bundles.cc` with the kernel, as it shares the matcher.

@@ -8,6 +8,7 @@ import stim
 
 from harness import seamgrid
 from seamgrid.circuits import error_model
+from variants import memory
 
 
 def killed(circuit: stim.Circuit, qubits: str) -> stim.Circuit:
@@ -28,6 +29,12 @@ def stretches() -> stim.Circuit:
     return code[:at] + (killed(well, "17 19 28 36") * 6 + well * 14) * 4 + code[at + 1 :]
 
 
+def dead_qubit() -> stim.Circuit:
+    """A data qubit is lost, and a check beside it is dead."""
+    code = str(killed(memory(5, 0.003, rounds=20), "26"))
+    return stim.Circuit(code.replace("MR ", "DEPOLARIZE1(0.75) 27\nMR "))
+
+
 def predict(folder: Path, *flags: object) -> str:
     return seamgrid(
         "predict", "--dem", folder / "m.dem", "--in", folder / "in", "--in_format", "b8", *flags
@@ -41,8 +48,9 @@ def predict(folder: Path, *flags: object) -> str:
         (end_checks(), (10, 10), 0.5),
         (stretches(), (0, 0), 0.9),
         (stretches(), (15, 12), 0.9),
+        (dead_qubit(), (0, 0), 1),
     ],
-    ids=["end checks", "end checks in windows", "stretches", "stretches in windows"],
+    ids=["end checks", "end checks in windows", "stretches", "stretches in windows", "qubit"],
 )
 def test_errors_beside_correlated_pymatchings(
     tmp_path: Path, circuit: stim.Circuit, window: tuple[int, int], most: float
