@@ -38,8 +38,9 @@ def mistakes(
         memory(7, 0.008, task="rotated_memory_x"),
         with_xzzx_bias(memory(5, 0.015), 100),
         with_erasure(memory(5, 0.002), 0.03),
+        with_erasure(memory(5, 0.006), 0.003),
     ],
-    ids=["built-in", "Stim's", "biased", "erasure"],
+    ids=["built-in", "Stim's", "biased", "erasure", "some erasure"],
 )
 def test_errors_beside_pymatchings(circuit: stim.Circuit, request: pytest.FixtureRequest) -> None:
     dem = error_model(circuit)
@@ -56,7 +57,7 @@ def test_errors_beside_pymatchings(circuit: stim.Circuit, request: pytest.Fixtur
     if request.node.callspec.id == "biased":
         reason = "journal/bugs/decoding/bug-ensemble_gains_a_tenth_under_biased_noise.md"
         request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
-    if request.node.callspec.id == "erasure":  # The half-passes alone now gain what the trials did.
+    if request.node.callspec.id == "erasure":  # Heralds explain most errors, which leaves the trials little.
         assert max(ours["correlated"], ours["accurate"], ours["ensemble"]) < 0.75 * correlated
     else:
         assert ours["ensemble"] < 0.9 * min(correlated, ours["accurate"])

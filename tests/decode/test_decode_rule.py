@@ -107,8 +107,9 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
     """Rounds that all differ, with tied weights, and with certain, likely and very rare errors."""
     width, rounds = draw.randint(2, 5), 60
 
-    def piece(first: int) -> str:
-        low, high = first + draw.randrange(width), min(first + draw.randrange(2 * width), rounds * width - 1)
+    def piece(first: int, reach: int) -> str:
+        low = first + draw.randrange(width)
+        high = min(first + draw.randrange(2 * width) % reach, rounds * width - 1)
         return f"D{low}" if draw.random() < 0.25 else f"D{low} D{high}"
 
     lines = []
@@ -117,9 +118,11 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
         lines.append(f"detector({x}, {time}) D{detector}")
         lines.append(f"error(0.05) D{detector}" + (f" D{detector - 1}" if x else ""))
         for _ in range(2):
-            toss = 0.4 if time % 4 else 0.5  # A path of edges at 0.5 would be a dead check, which is matched.
-            p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, toss, 0.7, 1, 1e-12])
-            lines.append(f"error({p}) " + " ^ ".join(piece(time * width) for _ in range(draw.randint(1, 3))))
+            p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, 0.5, 0.7, 1, 1e-12])
+            # Edges at 0.5 that lead on in successive rounds could be a dead check, which is matched.
+            reach = width if p == 0.5 and time % 2 else 2 * width
+            pieces = (piece(time * width, reach) for _ in range(draw.randint(1, 3)))
+            lines.append(f"error({p}) " + " ^ ".join(pieces))
     return stim.DetectorErrorModel("\n".join(lines))
 
 
