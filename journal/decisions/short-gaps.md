@@ -39,8 +39,9 @@ Now the second heir gets none while most beats are late. That test fails on 4 se
 
 **No batons at all on full links.** Beats were then so prompt that a machine with a full link passed for a stranded one, and lost a stream: on 1 seed of 24, against none of 40.
 
-**An early tick for each vote.** Ticks also measure stalls, so votes are now acted on without one. I blamed this for `VirtualMachines.SoDoThree`, wrongly. That test's load lay between 0.95 and 1.15 of the most that two machines may be given, so the faults' timing decided it.
-With room to spare it passes on 8 seeds of 8.
+**An early tick for each vote.** Ticks also measure stalls, so votes are now acted on without one. I blamed this for `VirtualMachines.SoDoThree`, wrongly. That test's load, while the machines stall, was 0.97 to 1.00 of the most that two may be given, and it passed on 20 seeds of 20.
+A bisection found the change: simulated jobs began to run the real stream runner, and the same rounds then kept the units about 2% busier. It failed on 19 seeds of 20, with no change in that rule.
+A fifth unit for each machine passed, but no longer tested machines that are nearly full. With four units and 4% less work for each round, it passes on 20 seeds of 20.
 
 **A test that passed by luck.** `worst_lag_in` took a stream for stalled only if it got no correction at all. One that came just after the fault hid a stall of 3 s. It now looks at the second half of the time.
 

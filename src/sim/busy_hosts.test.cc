@@ -21,11 +21,12 @@ struct VirtualMachines : testing::Test {
   };
 
   explicit VirtualMachines(NodeId nodes = 5, uint32_t units = 4, uint32_t racks = 0,
-                           uint32_t streams = kStreams, uint64_t first_seed = 0)
+                           uint32_t streams = kStreams, uint64_t first_seed = 0, Duration per_round = 260us)
       : nodes(nodes),
         units(units),
         racks(racks),
         streams(streams),
+        per_round(per_round),
         seed(setting("SEAMGRID_FIRST_SEED", first_seed)) {
     cluster.found();
     job.submit();
@@ -60,13 +61,14 @@ struct VirtualMachines : testing::Test {
   const uint32_t units;
   const uint32_t racks;
   const uint32_t streams;  ///< More have the same work between them.
+  const Duration per_round;
   const uint64_t seed;
   Cluster cluster{seed,
                   {.nodes = nodes,
                    .replicas = nodes > 5 ? 5U : 0U,
                    .racks = racks,
                    .network = {.least_delay = 1500us, .most_delay = 2ms},
-                   .units = {.count = units, .per_defect = 0us, .per_round = 260us},
+                   .units = {.count = units, .per_defect = 0us, .per_round = per_round},
                    .log = {},
                    .tracing = setting("SEAMGRID_TRACE", 0) != 0}};
   Job job{
@@ -88,13 +90,13 @@ TEST_F(VirtualMachines, TwoThatStallAtOnceBothLoseTheirStreams) {
   EXPECT_EQ(takeovers, 0);
 }
 
-/// Two of them have room for all streams. With four units each they would be just at `TakeoverPolicy::kFull`.
-struct RoomyMachines : VirtualMachines, testing::WithParamInterface<uint64_t> {
-  RoomyMachines() : VirtualMachines(5, 5, 0, kStreams, GetParam()) {}
+/// With all streams, two of them are a few percent short of `TakeoverPolicy::kFull`.
+struct NearlyFullMachines : VirtualMachines, testing::WithParamInterface<uint64_t> {
+  NearlyFullMachines() : VirtualMachines(5, 4, 0, kStreams, GetParam(), 250us) {}
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RoomyMachines, testing::Range<uint64_t>(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, NearlyFullMachines, testing::Range<uint64_t>(0, 3));
 
-TEST_P(RoomyMachines, ThreeThatStallAtOnceAllLoseTheirStreams) {
+TEST_P(NearlyFullMachines, ThreeThatStallAtOnceAllLoseTheirStreams) {
   std::vector<std::shared_ptr<void>> faults;
   for (const NodeId node : {0, 1, 2}) faults.push_back(stutter(cluster, node, 60ms, 170ms + 23ms * node));
   cluster.world.run_for(3s);
