@@ -44,6 +44,10 @@ These are the default rule's errors in the same 20,000 shots, at distance 5, 0.3
 | 37 | 243 | 247 | 250 | 222 | 178 |
 | 17 | 409 | 460 | 494 | 395 | 305 |
 
+Two costs remain. The trials of `ensemble` know no bundles, so they can undo the gain: with an ancilla that is depolarized after every gate, 534 errors for the default's 265 at distance 5 (0.4.0: 575), and 244 for 184 at distance 7.
+Skipping them beside a lost qubit wasn't built, since at distance 11 they gave 41 for 66 on one circuit and cost 4% at most on three others.
+And a qubit whose only error at ½ is Y ties its two dead edges together, which merging forgets: 300 errors for 0.4.0's 268 on one such circuit, and 137 for 142 on another.
+
 **What wasn't deleted.** Matching by costs without bundles is still the rule of stored streams, of soft leaks, of programs and of checks that are only nearly dead. Bundles are a layer on it.
 
 **Limits.** Gaps and the trials of `ensemble` know no bundles. An edge that leaves the window is in none. The reference shares `bundles.cc` with the kernel, as it shares the matcher.

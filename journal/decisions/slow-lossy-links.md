@@ -38,6 +38,8 @@ Pure erasure stayed as it was, 2,129 errors for 2,169.
 **What it costs.** The default rule took 1.5 times its former time on those links, and about 2.6 times with pure erasure at d=5, since every erased edge is now work even if no defect is near it. A first version searched a sorted list for each herald and sorted the edges, and took 10.8 µs a shot with 1.5% erasure at d=7. A table by herald made that 6.8.
 The aims were 1.2 times correlated PyMatching's errors on lossy links, at 30 times its speed. One point at d=19 missed the first, with 1.25, 1.15 and 1.29 in three runs, and those below d=13 miss the second.
 
+Heralds that are mostly false alarms cost a little. With `HERALDED_PAULI_CHANNEL_1(0.05, 0.001, 0.001, 0.001)` after each gate, at d=5 and 0.4%, the default rule made 1,292 errors for 0.4.0's 1,211 in the same 60,000 shots. The likely cause, which wasn't tested, is that any offer of a herald stops an edge from backing. Six other heralded channels gained 3 to 20%.
+
 **The rule `matching`.** No change to union-find took slow links without loss below about 1.35 at d=19, which is its ordinary gap there. So users can now ask for the exact matcher. It takes weights by costs: by the weights themselves it made 1.14 times the errors on lossy links, against 0.98.
 Looking for free edges in many rows at once, and finding a row's costs in one vector, together raised its speed on ten circuits from 3.9 to 6.4 times PyMatching's. Those were single runs on a busy machine. The edges are the same.
 
