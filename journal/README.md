@@ -115,7 +115,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The baseline, and the gain over it](measurements/baseline.md)
 - [What a stream and a batch cost a node](measurements/batch-cost.md)
 - [Tests that the fixes changed](measurements/changed-tests.md)
-- [Cheaper replication, on five machines](measurements/cheaper-replication-on-five-machines.md)
+- [Cheaper replication and stripes, on five machines](measurements/cheaper-replication-on-five-machines.md)
 - [What a generator and its client cost](measurements/client-cost.md)
 - [What the fixes of 0.4.0 cost a round](measurements/cost-of-fixes.md)
 - [What the fixes cost the night](measurements/cost-of-the-fixes.md)

@@ -23,4 +23,4 @@ The node makes a pair of sockets without a name, the *door*, and only its genera
 
 ## The gain
 
-It is too small to show beside the hosts' noise: [five machines](../measurements/cheaper-replication-on-five-machines.md) have the runs. The study's estimate of 0.25 cores included reading in place.
+On [five machines](../measurements/cheaper-replication-on-five-machines.md) it saved 0.05 and 0.15 cores of each, in two single runs, which is within the hosts' noise. The study's estimate of 0.25 cores included reading in place.

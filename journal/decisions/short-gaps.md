@@ -48,4 +48,4 @@ A fifth unit for each machine passed, but no longer tested machines that are nea
 ## What is left
 
 A heir judges again all that followed its baton, and that counts as lag. With a hundred streams a baton is up to 150 ms old. Sending them four times as often would add about 10 MB/s to each machine, for lag in a second that is excused anyway.
-A quiet machine that stalls for over 120 ms now loses its streams, where it took 250.
+A quiet machine that stalls for over 120 ms now loses its streams, where it took 250. On three local nodes, pauses of 60 ms to 1 s moved 51 streams, against 29 before, with the same p99.

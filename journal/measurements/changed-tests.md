@@ -556,3 +556,19 @@ Just after all running nodes had been healthy, `status` counted one voter too fe
 | The set-up of a `ClientTest` | A node never answered. Its log was lost, and 200 repeats passed. The guess: that sanitizer makes `vfork` a `fork`, and the log's queue allocated in the child, which hangs if another thread had the allocator's lock. | A child now allocates its queue only when it logs. No test fails without that. |
 
 In the next run a test of `control` hung, and its stack showed that very fault, in the cache of names. That now allocates late too.
+
+## From ba37029c on
+
+Each was judged by someone who didn't change it, unless its row says otherwise.
+
+| Test | Verdict |
+|---|---|
+| The simulator's jobs | They now run the real stream runner with real noise, which is stricter. **Looser for long streams:** after 8,192 rounds, one segment in 32 is compared with the reference. Comparing all made tests several times slower. Every syndrome is still checked. |
+| `VirtualMachines.SoDoThree`, now `NearlyFullMachines.*` | It failed on 19 seeds of 20 once the real runner made the simulated units 2% busier, since its load was within 3% of a limit of the policy. A first replacement, with a fifth more units, was judged looser. This one has 4% less work for each round, the same faults and limits, and three seeds. The first replacement's author read it, and found it about as strict. |
+| `GreyJob.*`, and the silent deaths of `FiveMachines` | Stricter: lower limits, and a stream that stalls late is noticed. |
+| `HandOver.ThatCountsRoundsTwiceIsFound` | As strict. Its planted bug also saves no cursors, since one could hide it. |
+| `SimulatedLead.HasItsCountsPassedOn*`, `AckTimer.*`, and the tests of rings and queues | As strict |
+| `test_accuracy.py`, with erasures | It had ceased to ask `ensemble` to gain a tenth on any such circuit. A new case has the old assertions. |
+| `irregular_model` | It had fewer errors at 0.5, which was looser. It has them in every round again, though in odd rounds they stay within the round. Nobody else has judged that. |
+| Tests that name a rule's version | As strict. Old cases keep their versions. |
+| `Failover.RoundsTakeADetour*` | Running it alone had hidden a real fault. That is mended, and it runs with the others again. |

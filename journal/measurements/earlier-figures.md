@@ -112,3 +112,27 @@ decoding the correction and recording its delays.
 | AVX-512 | 3.2 | 0.8 | 0.3 | 2.8 | 7.1 |
 | AVX2 | 6.2 | 0.8 | 0.5 | 3.5 | 11.2 |
 | Portable | 7.7 | 3.8 | 2.6 | 7.3 | 21.4 |
+
+## Several machines
+
+These are jobs of 300 s on virtual 8-core machines, with TLS and five replicas. `bench/holds.py` judged them. It leaves out 1 s after a machine dies, and 3 s after one slows down.
+
+- **Five machines** ran `night.toml`, while one was slowed by 40% for 40 s, two lost power in turn, and both returned.
+- **25 machines in five racks** ran a night with very uneven rates, of up to a round a microsecond. Two were slowed by 40% from 60 to 200 s, and a rack was lost from 120 to 240 s. The last row's run lasted 150 s, with those faults from 51 and 86 s.
+
+| Build | Machines | Streams | Rounds/s | Defects/s | Cores | Median lag | p99 lag | Streams over 50 ms | Longest gap |
+|---|---|---|---|---|---|---|---|---|---|
+| 613dd06a | 5 Zen 4 | 400 | 2M | 122M | 13 | 7.6 ms | 17 ms | 0 | 0.49 s |
+| 613dd06a | 5 Zen 4 | 400 | 2M | 122M | 13 | 8.3 ms | 108 ms | 399, or 0 | 0.52 s |
+| 613dd06a | 5 Zen 4 | 400 | 2M | 122M | 13 | 7.8 ms | 19 ms | 0 | 0.53 s |
+| b4cb4610 | 5 Zen 3 | 400 | 2M | 122M | 17.5 | 12.5 ms | 30 ms | 1 | 0.46 s |
+| f5b1b1ca | 25 Zen 5 | 1,570 | 15.7M | 490M | 52 | 8.5 ms | 21 ms | 0 | 1.0 s |
+| f5b1b1ca | 25 Zen 5 | 3,120 | 30.8M | 970M | 84 | 15 ms | 39 ms | 69 | 1.4 s |
+
+**The last two runs at 30.8M fell behind, and refused rounds.** Both had 25 Zen 4 machines. The p99 lag was 12 s at 7d43702c, whose hosts took up to 51% of some machines, and 463 ms with the code of 0.3.0.
+
+The table's second run holds if you leave out 11 s in which the machines themselves stalled, as `bench/probe.py` showed. With no fault, five machines had 6 streams over 50 ms in 45 s at twice the night's load, and fell behind at three times.
+
+The hosts matter: on 25 busier ones, a slightly earlier build had 1 stream miss at the lower load, and 1,252 at the higher. The table's cores are the nodes' and generators'. The virtual network took about 35 more at the highest load.
+
+The journal has every run on [five](five-machines.md) and [25](many-machines.md). These are all builds of 0.3.0 or shortly before.
