@@ -10,7 +10,7 @@
 
 ## Method
 
-Four sets of five virtual 8-core machines, one after another, with TLS and five replicas. They were 2 to 3 ms apart, through a tunnel that takes their own cores.
+Five sets of five virtual 8-core machines, one after another, with TLS and five replicas. They were 2 to 4 ms apart, through a tunnel that takes their own cores.
 Each run had a new cluster, and a fresh seed unless stated. `bench/machine_time.py` gave the cores, as a machine's mean. *Other* is mostly the tunnel and the kernel's threads, with the sampler.
 *Steal* is the most that a host took from one machine. Every run is listed, and none had a wrong or missing correction. One more didn't start, since my script wiped four nodes beside a live one.
 
@@ -68,7 +68,9 @@ Set B, eb622505, 85 s. One machine was slowed by 40% from 5 to 15 s. Two lost po
 | Longest gap of a stream that moved, ms | 249 | 446 |
 
 **Neither holds.** The three survivors each had 3 to 4 cores idle, so cores are no longer what is short on a Zen 5. But every commit then needs all three, and one host took 1.3 cores of its machine.
-Thin entries have since learnt to avoid a late holder, which wasn't run with a slowed machine. So full copies stay the default.
+
+Thin entries then learnt to avoid a late holder. In set E, a Zen 4, bc192575 ran 0.6 of the night for 25 s, with the machine of the busiest host slowed for 15 s. The median and p99 were 24 and 56 ms with full copies, and 19 and 52 with thin entries.
+So that case is no longer worse, in one run each. Full copies stay the default, since their p99 was lower in all five calm pairs in which both kept up.
 
 In set A, at half the night, one machine was cut off and then lost power. The longest gap was 258 ms, and the longest lag 374. Its return showed no stall like the earlier 1.5 s, though up to 22 streams were late in a second ten seconds after it.
 
@@ -82,8 +84,10 @@ Set B, 07f5c874. One endless d=51 stream, which chose five substreams. That buil
 | 0.1% | 1M | 20 | None | 15; 141 | 3.1 | 2.4 |
 | 0.1% | 1M | 50 | One loses power at 13 s, and returns at 28 s | 20; 455 | 3.0 | 4.2 |
 | 0.3% | 0.6M | 20 | None | 44; 225 | 4.0 | 3.3 |
+| 0.1%, set E, bc192575, with one clock | 1M | 20 | None | 21; 406 | 3.7 | 3.6 |
+| That, with 15 substreams | 1M | 20 | None | 22; 89 | 3.5 | 1.9 |
 
-It keeps up with nothing refused, but doesn't hold. A stall of any machine that has a substream delays all later rounds. More substreams than machines weren't tried.
+It keeps up with nothing refused, but doesn't hold. A stall of any machine that has a substream delays all later rounds. 15 substreams cost no more CPU than five.
 
 ## Power losses on all
 
