@@ -1571,3 +1571,73 @@ But it no longer takes `recover` through a fork. A variant that forks by a rollb
 | The forking variant's control | Passed |
 
 Not run: separate machines, a real reboot or snapshot, racks, `--replicas 3`, `--all_threads`, `scripts/faults upgrade`, and the soak.
+
+## The check of envelopes, the local link and thin entries, at 260b0c0a and 5c09156f
+
+By a model that wrote none of those three. It did write the comparison of Raft logs and the bound on a lag's excuse, so those had no outside check.
+One busy machine: no latency was judged, and no kill lost the page cache. **No run lost an acknowledged round or gave a wrong answer, but for the control and the stories that were meant to lose rounds.**
+
+### New promises, and what checks each
+
+| The manual promises | Checked by |
+|---|---|
+| An acknowledged, unreleased round is whole on a majority of disks, for a job and with thin entries too | Record: `durable`. The nodes are frozen, and `log_holdings` replays and hashes each journal. That is compared with what `status` and the recorded producers had been told. |
+| A thin replica votes only with all bytes, and a move ends only with them on a majority of the new list | The same, after each wipe, replacement and drain |
+| If all of a batch's holders lose it, the job runs that stream again after `recover` | The stories below |
+| Long turns and one sync a turn change no answer | `--jobs_alone`. Any other stream keeps turns short, so the usual load never meets them. A temporary log line showed that this load does. |
+| Envelopes mean what their frames would, and 0.4.0 gets frames | Every run, and the upgrades below |
+| Only a node's own generator has the local link, and its end harms nobody | The story below. Damaged memory: authors. |
+| A rolled-back disk loses nothing until a reboot, or with `resume = "all"` at all | `roll-back`, and `restores`, whose ledger now excuses only a rollback across a reboot |
+| Striped streams of outside clients | Authors, with `tests/faults/striped.py` |
+
+### The record
+
+Each run is `scripts/faults run --hold_s 1 --scale 0.05`, with the options shown. The three parts meet each of the 106 faults once.
+
+| Commit | Run | Seed | Faults | Recorded rounds | Swept rounds | Jobs | Violations |
+|---|---|---|---|---|---|---|---|
+| 260b0c0a | `--part 1 3` | 63001 | 36 | 1,463,876 | 2,326,224 | 20 | 0 |
+| | `--part 2 3` | 63002 | 35 | 1,505,847 | 2,292,720 | 21 | 0 |
+| | `--part 3 3` | 63003 | 35 | 1,407,410 | 2,253,010 | 20 | 0 |
+| | `--jobs_alone --job_copies majority --count_copies` | 63011 | 15 | | | 4 | 0 |
+| | `--resume_all`, with `roll-back` across a reboot and `kill:5` | 63012 | 3 | 158,824 | 278,698 | 2 | 0 |
+| 5c09156f | `--count_copies` | 63101 | 10 | 365,077 | Not noted | 6 | 0 |
+| | `--jobs_alone --count_copies` | 63102 | 8 | | | 2 | 0 |
+| | The control: `roll-back:2` across a reboot, without the key | 63103 | 1 | | | | **851, as the known exception predicts** |
+
+In the product, the two commits differ only in `decode/bundles.cc`. Four of run 63011's 15 counts of copies came after a job had ended.
+At 260b0c0a, `restores --old_disks rolled_back` passed seeds 63021 to 63026, and `ThinSimulation` seeds 700,000 to 701,999.
+
+### Earlier runs, as the code landed
+
+| Commit | Run | Seed | Faults | Result |
+|---|---|---|---|---|
+| 1b49ddd7 | The first try of `count-copies` and `roll-back` | 3 | 5 | No violation |
+| 1b49ddd7 | `restores`, with the first stricter ledger | 1, 2 | | **Seed 2 was flagged, by the ledger's mistake.** Both holders went back and no peer could know, which is [proved to be silent](../decisions/suspect-disks.md#what-remains). The ledger now excuses that silence, and no loss of what a disk holds. |
+| 4e01a5c5 | The local link, `--all_threads` | 11 | 10 | No violation |
+| af2371d7 | Thin entries | 21 | 2 | **18 violations:** a paused node got SIGHUP when the tester's shell ended, and the run stopped. A stopped `sleep` ends in the same way. |
+| af2371d7 | Thin entries, the same run detached from the shell, and another | 21, 22 | 14, 13 | No violation, **but they show little.** After its first minute a job had only its point without a clock, so most faults met no thin entry. |
+| d1cb5044 or later | Thin entries, with longer clocks | 23 | 12 | No violation. Seven counts of copies found thin entries. |
+| The same | The same, `--all_threads` | 24 | 9 | Stopped for lack of CPU. The checker found only that the streams weren't read to their ends. |
+| The same | The first try of `--jobs_alone` | 31 | 1 | Stopped: the runner waited for a striped stream's head, which has no rounds. |
+| 60b1cc0b or later | `--jobs_alone --job_copies majority --count_copies` | 31 | 28 | **3 violations, by the runner's mistake:** it complained that the disks held no batch when the job had just ended. No batch was short, and all 8 jobs had their undisturbed counts. |
+
+### Stories on real nodes
+
+These were scratch scripts. A job's counts were compared with those of the same job run again.
+
+| Story | Result |
+|---|---|
+| Five nodes go from 0.4.0 to this build and back, about 15 times with some wipes, under a job and a new client | Equal counts and no error, at 05568891 and at 5c09156f |
+| `scripts/upgrade-test` from c5f07634, at 05568891 | Nothing lost, of 20,625,272 rounds |
+| A generator is killed 12 times, and then stopped for 20 s | The node kept no extra links or descriptors, and another stream went on. No unit or etcd has the link's door. |
+| Thin: all five are wiped in turn; a quota and two wipes; a removal, a drain and two wipes among seven (twice, the first too late for the job) | Equal counts, and no batch short |
+| Thin: `recover` from backups of different ages, also striped, and from one disk | Equal counts. Streams were run again where bytes were gone. |
+| Thin: two holders are wiped and the third is away | `recover` waits for it, as it does with full copies. Equal counts once it returns. |
+| Thin: the cluster shrinks to three | **Batches had two copies of three,** against the manual. Since mended, and not run again here. |
+| A power loss with 100 MB unread, and three nodes return | Cursors moved again after 2.7 s with thin entries and 5.1 s without, in one run each. |
+| An older snapshot is tried first, and then a later one | A wrong guess: the witness isn't fooled, since each run's segments have random numbers. |
+
+**The verdict on thin entries:** they keep the promises, and should stay an option. Their tail is longer, and two dead disks with one bad block cost a stream's work.
+
+Not run: separate machines, a real power loss, racks, `--replicas 3`, `restores --old_disks rebooted`, `scripts/faults upgrade`, and the soak.
