@@ -572,3 +572,7 @@ Each was judged by someone who didn't change it, unless its row says otherwise.
 | `irregular_model` | It had fewer errors at 0.5, which was looser. It has them in every round again, though in odd rounds they stay within the round. Nobody else has judged that. |
 | Tests that name a rule's version | As strict. Old cases keep their versions. |
 | `Failover.RoundsTakeADetour*` | Running it alone had hidden a real fault. That is mended, and it runs with the others again. |
+| `tests/faults/ledger.py` | Stricter: only a rollback across a reboot is excused. Nobody else has judged that. |
+| The tests of turns and envelopes, and taps that read frames | As strict |
+
+**A whole run at 8492954b failed 92 entries,** all under the address sanitizer, with one cause: the new vector code for backers' offers subtracted 1 from a signed word whose top slot was set. It now uses the wrapping instruction.
