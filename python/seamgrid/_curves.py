@@ -246,11 +246,7 @@ def why_apart(points: Sequence[Point]) -> str:
     """Why these may be no one curve, though their settings and decoder agree, or ""."""
     if key := _mixed_length_key(points):
         return f"its `{key}` is neither one length nor a multiple of d: leave some out"
-    files = [
-        point
-        for point in points
-        if point.rounds is None and point.evidence and point.metadata.keys() >= {"file", "user"}
-    ]
+    files = [point for point in points if point.rounds is None and point.evidence and point.is_a_sweeps_file]
     known = _measured_lengths(files)
     if lengths := _mixed_lengths(files, known):
         return (

@@ -34,6 +34,7 @@ class History:
     # Where its shots are from, if either release may have counted them: a first run whose seed was drawn
     # afresh, since shots from before 0.3.0 get that label too, or else the file that has the row.
     origins: frozenset[str] = frozenset()
+    is_of_file: bool = False  # Its row says so. A row from `collect` has only its task's metadata.
 
     def __or__(self, other: "History") -> "History":
         return History(
@@ -42,6 +43,7 @@ class History:
             self.repeats or other.repeats,
             self.steps or other.steps,
             self.origins | other.origins,
+            self.is_of_file or other.is_of_file,
         )
 
     @property
@@ -70,7 +72,7 @@ def stated_by(row: sinter.TaskStats) -> History | None:
     for key in row.custom_counts:
         if (stated := _LENGTH.fullmatch(key)) and stated[1] == row.decoder:
             return _of_release(NAMING_RELEASE) | History(
-                holds_to=int(stated[4] or 0), repeats=int(stated[2]), steps=int(stated[3])
+                holds_to=int(stated[4] or 0), repeats=int(stated[2]), steps=int(stated[3]), is_of_file=True
             )
     return None
 

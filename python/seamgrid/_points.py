@@ -48,6 +48,18 @@ def _masks(row: sinter.TaskStats) -> dict[str, int]:
     return {mask[1]: count for mask, count in found if mask}
 
 
+def stated_observables(row: sinter.TaskStats) -> list[str]:
+    """The key of `custom_counts` that `with_metadata` has added, if it has."""
+    return [key for key in row.custom_counts if re.fullmatch("observables:[0-9]{1,9}", key)]
+
+
+def with_metadata(row: sinter.TaskStats, metadata: Any) -> sinter.TaskStats:
+    """A sweep's row under its task's own metadata. It still says if it has too many observables to list."""
+    observables = _count((row.json_metadata if row.shots else {}).get("observables")) or 0
+    stated = {f"observables:{observables}": row.shots} if observables > MOST_COUNTED_OBSERVABLES else {}
+    return replace(row, json_metadata=metadata, custom_counts=row.custom_counts + Counter(stated))
+
+
 def _by_mask(row: sinter.TaskStats) -> dict[str, int]:
     """Each observable's errors, if the row's masks cover all of them."""
     errors, masks = Counter[str](), _masks(row)
@@ -103,6 +115,8 @@ class Point:
             for key, value in given.items()
             if value is not None
         }
+        for key in stated_observables(row):
+            metadata["observables"] = int(key.partition(":")[2])
         decoder = row.decoder
         if decoder in _FIRST_RELEASE:
             decoder += " (first release)"
@@ -158,9 +172,13 @@ class Point:
         """That of the observable. The built-in circuit's `d` is only one module's."""
         modules = re.fullmatch(r"(\d+)x(\d+)", str(self.metadata.get("modules")))
         across = int(modules[1 if self.metadata.get("basis") == "X" else 2]) if modules else 1
-        is_file = "file" in self.metadata or self.stands_beside_files
+        is_file = "file" in self.metadata or self.history.is_of_file or self.stands_beside_files
         distance: float = self.metadata["d"] * (1 if is_file else across)
         return distance
+
+    @property
+    def is_a_sweeps_file(self) -> bool:
+        return self.history.is_of_file or self.metadata.keys() >= {"file", "user"}
 
     @property
     def circuit(self) -> str:

@@ -7,6 +7,7 @@ from collections import Counter
 import sinter
 
 from seamgrid._history import stated_by, stating
+from seamgrid._points import stated_observables
 from seamgrid._sources import labels_of
 
 
@@ -35,6 +36,7 @@ def row_of_rival(row: sinter.TaskStats, name: str) -> sinter.TaskStats:
     if its["itemized"] == its["shots"]:  # Counts of only some shots would pass for a lower rate.
         counts.update({part: count for part, count in its.items() if re.fullmatch(r"L\d+", part)})
     counts.update(_labels_for(row, its["shots"] + discards))
+    counts.update(dict.fromkeys(stated_observables(row), its["shots"] + discards))
     rival = sinter.TaskStats(
         strong_id=hashlib.sha256(f"{row.strong_id} {name}".encode()).hexdigest(),
         decoder=name,

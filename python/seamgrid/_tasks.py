@@ -254,9 +254,13 @@ def write_workload(
     seconds: float | None,
     out: Path | None = None,
     workload_name: str | None = None,
+    earlier: Iterable[Entry] = (),
     **keys: Any,
 ) -> Workload:
-    """`keys` are those of a workload's entry, or None. Tasks that `out` has counted keep their points."""
+    """`keys` are those of a workload's entry, or None.
+
+    Tasks keep the points that they have in `out`, or among a job's `earlier` entries.
+    """
     names = names_in(decoders)
     tasks = listed(work)
     if isinstance(tasks, Path):
@@ -271,6 +275,7 @@ def write_workload(
     uses = Counter(experiment.name for experiment in set(experiments))
     workload = Workload(folder / WORKLOAD, [])
     kept = KeptTasks(out)
+    had_names = {(each.keys["circuit"], each.keys["rule"], each.keys["file_label"]) for each in earlier}
     taken: set[object] = set()
     for place, (task, experiment) in enumerate(zip(tasks, experiments, strict=True)):
         origin = f"tasks[{place}]"
@@ -292,7 +297,11 @@ def write_workload(
                 "decoder_dem": dem,
             }
             points = kept.points_of(table | source, folder)
-            for name in _names_for(experiment, points, has_namesake=uses[experiment.name] > 1):
+            own = experiment.own_name
+            had = [
+                label or own for label in (None, experiment.name) if (own, table["rule"], label) in had_names
+            ]
+            for name in _names_for(experiment, [*points, *had], has_namesake=uses[experiment.name] > 1):
                 if (point := points.get(name, (experiment, table["rule"], name))) not in taken:
                     break
             taken.add(point)

@@ -21,7 +21,7 @@ import sinter
 from seamgrid._core import DEFAULT_RULE, RULE_VERSION, Error
 from seamgrid._history import stating
 from seamgrid._kept_tasks import WORKLOAD
-from seamgrid._points import EARLIER_SPLITTING, Interval
+from seamgrid._points import EARLIER_SPLITTING, Interval, with_metadata
 from seamgrid._program import run_program
 from seamgrid._rival_rows import rivals_of, row_of_rival
 from seamgrid._sources import read_source
@@ -97,7 +97,7 @@ def _rows(entries: list[Entry], out: Path, run: int) -> list[sinter.TaskStats]:
     if not entries:
         return sorted(rows.values(), key=lambda row: row.decoder)
     return [
-        replace(rows.get(point.strong_id, point), json_metadata=point.json_metadata)
+        with_metadata(rows.get(point.strong_id, point), point.json_metadata)
         for point in _points_of(entries, out, run)
     ]
 
@@ -368,6 +368,10 @@ class Job:
         """Returns what the command printed."""
         names = names_in(keys.pop("decoders"))
         keys["trust_rounds"] = keys["trust_rounds"] or None
+        tasks = listed(tasks)
+        if self.id and isinstance(tasks, list) and any(getattr(task, "circuit_path", None) for task in tasks):
+            with self._fetched() as out:
+                keys["earlier"] = [entry for run in _runs_in(out) for entry in _noted_in(out, run)[0]]
         with _written(tasks, decoders=names, seconds=flags["seconds"], **keys) as (workload, _):
             if workload.entries and not any(entry.is_run for entry in workload.entries):
                 raise Error("no task asks for a shot, so there is no job to submit")

@@ -3,10 +3,12 @@
 import json
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 import sinter
+import stim
 
 import seamgrid
 from harness import seamgrid as command
@@ -65,3 +67,48 @@ def test_shots_of_lattice_surgery_give_the_known_threshold_beside_other_lengths(
 def test_other_lengths_share_no_curve(rounds: Callable[[int], int], distances: tuple[int, ...]) -> None:
     summary = seamgrid.analyze(drawn(rounds, distances)).summary()
     assert summary["thresholds"] == summary["suppression"] == []
+
+
+def summaries(tasks: list[sinter.Task], out: Path, **options: Any) -> list[Any]:
+    """Of what `collect` returns, and of its directory."""
+    stats = seamgrid.collect(tasks, max_shots=2000, seed=1, out=out, **options)
+    return [seamgrid.analyze(results).summary() for results in (stats, out)]
+
+
+def memory(distance: int, rounds: int, **metadata: object) -> sinter.Task:
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=distance,
+        rounds=rounds,
+        before_round_data_depolarization=0.1,
+        before_measure_flip_probability=0.05,
+    )
+    return sinter.Task(circuit=circuit, json_metadata={"d": distance, **metadata})
+
+
+def test_tasks_of_mixed_lengths_get_no_fit_from_their_stats_either(tmp_path: Path) -> None:
+    for summary in summaries([memory(3, 9), memory(5, 5), memory(7, 5)], tmp_path):
+        assert summary["suppression"] == []
+        assert any("neither one length nor" in each["reason"] for each in summary["unsupported"])
+
+
+def test_a_tasks_distance_is_the_codes_in_its_stats_too(tmp_path: Path) -> None:
+    tasks = [memory(d, d, modules="1x2") for d in (3, 5)]
+    (of_stats,), (of_directory,) = (summary["suppression"] for summary in summaries(tasks, tmp_path))
+    assert of_stats["code_distances"] == of_directory["code_distances"] == [3, 5]
+    assert of_stats["value"] == of_directory["value"]
+
+
+def test_stats_of_hundreds_of_observables_get_their_directorys_range(tmp_path: Path) -> None:
+    circuit = stim.Circuit()
+    for k in range(300):
+        circuit += stim.Circuit(
+            f"X_ERROR(0.0015) {2 * k} {2 * k + 1} \n M {2 * k} {2 * k + 1} \n DETECTOR rec[-1] rec[-2] \n"
+            f"OBSERVABLE_INCLUDE({k}) rec[-1]"
+        )
+    task = sinter.Task(circuit=circuit, json_metadata={"rounds": 10})
+    of_stats, of_directory = summaries([task], tmp_path, trust_rounds=True, decoders=["plain", "correlated"])
+    (wanted,) = (point["per_round"] for point in of_directory["points"])
+    assert wanted["value"] is None
+    assert wanted in [point["per_round"] for point in of_stats["points"]]
+    assert [point["per_round"]["value"] for point in of_stats["points"]] == [None, None]

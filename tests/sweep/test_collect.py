@@ -171,6 +171,19 @@ def test_a_job_is_named_listed_and_extended(cluster_file: Path) -> None:
     job.delete()
 
 
+def test_files_of_one_name_go_on_in_a_job_however_they_are_grouped(
+    cluster_file: Path, tmp_path: Path
+) -> None:
+    for folder in "ab":
+        (tmp_path / folder).mkdir()
+        CIRCUIT.to_file(tmp_path / folder / "same.stim")
+    a, b = (sinter.Task(circuit_path=tmp_path / k / "same.stim", json_metadata={"k": k}) for k in "ab")
+    job = seamgrid.Cluster(cluster_file).submit([a], max_shots=100).wait()
+    rows = job.extend([a, b], max_shots=200).wait().extend([b], max_shots=300).wait().stats()
+    assert [(row.json_metadata["k"], row.shots) for row in rows] == [("a", 200), ("b", 300)]
+    job.delete()
+
+
 @pytest.mark.parametrize("whole_group", [False, True])
 def test_ctrl_c_returns_the_counts_so_far(whole_group: bool, tmp_path: Path) -> None:
     TWO_CODES.to_file(tmp_path / "a.stim")
