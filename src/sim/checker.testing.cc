@@ -7,13 +7,6 @@
 #include "rounds/codec.h"
 
 namespace seamgrid::simulator {
-namespace {
-
-// A job's shots never repeat, so the reference would take most of the time of a test with millions of rounds.
-constexpr Round kRoundsAllCompared = 8192;
-constexpr uint64_t kComparedOneIn = 32;
-
-}  // namespace
 
 void Chain::add(std::span<const uint32_t> edges_of_round) {
   hash = checksum({reinterpret_cast<const uint8_t*>(edges_of_round.data()), edges_of_round.size_bytes()},
@@ -128,14 +121,11 @@ void StreamChecker::check_segment(const Position& at, const Segment& segment, Ro
     for (const uint64_t flipped : sample.observables) chain.mistakes ^= flipped;
     flip_observables(model, shots_.length(), segment.begin, edges, {&chain.mistakes, 1});
   }
-  if (!drawn || at.round < kRoundsAllCompared || checksum({}, at.round) % kComparedOneIn == 0) {
-    const RoundLists& reference =
-        drawn ? drawn->segment_at(at.round).edges : shots_.reference(shot, rule_, segment);
-    require(edges.rounds() == reference.rounds(), "{}: the segment at round {} was cut", name_, at.round);
-    for (Round round = 0; round < edges.rounds(); round++) {
-      require(std::ranges::equal(edges[round], reference[round]), "{}: round {} differs from the reference",
-              name_, at.round + round);
-    }
+  const RoundLists& reference = drawn ? drawn->edges_at(at.round) : shots_.reference(shot, rule_, segment);
+  require(edges.rounds() == reference.rounds(), "{}: the segment at round {} was cut", name_, at.round);
+  for (Round round = 0; round < edges.rounds(); round++) {
+    require(std::ranges::equal(edges[round], reference[round]), "{}: round {} differs from the reference",
+            name_, at.round + round);
   }
   carried = carried_edges(model.kind(segment.end - 1, shots_.length()), edges[edges.rounds() - 1]);
 }
