@@ -4,8 +4,10 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <memory_resource>
 
 #include "client/live_cluster.testing.h"
+#include "client/stream_handle.h"
 
 namespace seamgrid {
 namespace {
@@ -52,6 +54,21 @@ TEST_F(Safety, DroppingSavesTheRoundsAndTheCursor) {
   consumer->confirm({end, {2}});
   consumer.reset();
   EXPECT_EQ(client.open_consumer(name)->saved().state, Bytes{2});
+}
+
+TEST(StreamHandles, AForkFreesNoMemoryInTheChild) {
+  struct CountingMemory : std::pmr::monotonic_buffer_resource {
+    void do_deallocate(void* /*block*/, size_t /*bytes*/, size_t /*alignment*/) override { frees++; }
+    int frees = 0;
+  };
+  static auto& memory = *new CountingMemory;  // The registry outlives the test.
+  StreamHandle::enrol({std::allocate_shared<int>(std::pmr::polymorphic_allocator<int>(&memory)), nullptr});
+  const auto child = [before = memory.frees] {
+    EXPECT_EQ(memory.frees, before);
+    EXPECT_TRUE(StreamHandle::enrolled().empty());
+    EXPECT_EQ(memory.frees, before + 1);
+  };
+  EXPECT_EQ(Safety::status_of_child(child), 0);
 }
 
 TEST_F(Safety, ClosingInAnOutageKeepsTheRoundsUnlessTheyAreAbandoned) {

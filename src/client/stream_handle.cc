@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <cstdio>
+#include <utility>
 
 #include "client/core/stream_end.h"
 
@@ -16,7 +17,7 @@ struct Registry {
       std::atexit(save_all_streams);
       pthread_atfork([] { get().mutex.lock(); }, [] { get().mutex.unlock(); },
                      [] {
-                       get().handles.clear();
+                       get().is_inherited_ = true;
                        get().mutex.unlock();
                      });
       return new Registry;
@@ -24,8 +25,18 @@ struct Registry {
     return *registry;
   }
 
+  /// Call it with the lock. A forked child drops its parent's only here, since that frees memory, and another
+  /// thread may have held the allocator's lock at the fork.
+  std::vector<std::weak_ptr<StreamHandle>>& handles() {
+    if (std::exchange(is_inherited_, false)) handles_.clear();
+    return handles_;
+  }
+
   std::mutex mutex;
-  std::vector<std::weak_ptr<StreamHandle>> handles;
+
+ private:
+  std::vector<std::weak_ptr<StreamHandle>> handles_;
+  bool is_inherited_ = false;
 };
 
 void report(const std::string& message) { std::fprintf(stderr, "seamgrid: %s\n", message.c_str()); }
@@ -44,18 +55,19 @@ StreamHandle::StreamHandle(std::shared_ptr<ClientState> client, const StreamReco
 void StreamHandle::enrol(const std::shared_ptr<StreamHandle>& handle) {
   Registry& registry = Registry::get();
   const Lock lock(registry.mutex);
-  if (registry.handles.size() == registry.handles.capacity()) {
-    std::erase_if(registry.handles, [](const auto& each) { return each.expired(); });
+  auto& handles = registry.handles();
+  if (handles.size() == handles.capacity()) {
+    std::erase_if(handles, [](const auto& each) { return each.expired(); });
   }
-  registry.handles.push_back(handle);
+  handles.push_back(handle);
 }
 
 std::vector<std::shared_ptr<StreamHandle>> StreamHandle::enrolled(const ClientState* client) {
   std::vector<std::shared_ptr<StreamHandle>> live;
   Registry& registry = Registry::get();
   Lock lock(registry.mutex);
-  live.reserve(registry.handles.size());
-  for (const auto& handle : registry.handles) live.push_back(handle.lock());
+  live.reserve(registry.handles().size());
+  for (const auto& handle : registry.handles()) live.push_back(handle.lock());
   lock.unlock();
   std::erase_if(live, [&](const auto& each) { return !each || (client && each->client_.get() != client); });
   return live;
