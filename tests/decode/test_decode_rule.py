@@ -103,7 +103,7 @@ def test_the_last_resort(tmp_path: Path) -> None:
     compare(tmp_path, dem, [f"{bits:07b}" for bits in range(128)])
 
 
-def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
+def irregular_model(draw: random.Random, *, has_dead_checks: bool = False) -> stim.DetectorErrorModel:
     """Rounds that all differ, with tied weights, and with certain, likely and very rare errors."""
     width, rounds = draw.randint(2, 5), 60
 
@@ -120,7 +120,7 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
         for _ in range(2):
             p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, 0.5, 0.7, 1, 1e-12])
             # Edges at 0.5 that lead on in successive rounds could be a dead check, which is matched.
-            reach = width if p == 0.5 and time % 2 else 2 * width
+            reach = width if p == 0.5 and time % 2 and not has_dead_checks else 2 * width
             pieces = (piece(time * width, reach) for _ in range(draw.randint(1, 3)))
             lines.append(f"error({p}) " + " ^ ".join(pieces))
     return stim.DetectorErrorModel("\n".join(lines))
@@ -129,6 +129,21 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
 @pytest.mark.parametrize("seed", range(10))
 def test_irregular_models(tmp_path: Path, seed: int) -> None:
     assert compare(tmp_path, irregular_model(random.Random(seed))).junctions
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_irregular_models_that_match_have_the_references_edges(tmp_path: Path, seed: int) -> None:
+    """The rule's page leaves a matching's ties open, so the second decoder can't judge these."""
+    dem = irregular_model(random.Random(seed), has_dead_checks=True)
+    dem.to_file(tmp_path / "model.dem")
+    shots = "".join(
+        "".join(map(str, row.astype(int))) + "\n" for row in dem.compile_sampler(seed=1).sample(8)[0]
+    )
+    for rule in RULES:
+        flags = ["--dem", tmp_path / "model.dem", "--in_format", "01", "--rule", rule]
+        seamgrid("predict", *flags, "--edges_out", tmp_path / "fast", stdin=shots)
+        seamgrid("predict", *flags, "--edges_out", tmp_path / "slow", "--reference", stdin=shots)
+        assert (tmp_path / "fast").read_text() == (tmp_path / "slow").read_text(), rule
 
 
 @pytest.mark.parametrize("far", [9e17, 1e18, -1e18, 1e300])
