@@ -7,3 +7,50 @@ One machine runs 25 nodes only at a small part of their load, and five machines 
 1. Do five cells hold five times one cell's load? What grows with the cluster: a machine's CPU, its lag, or the time to start a job?
 2. What makes streams late when a rack is lost, so that every cell loses a machine at once, while two others are slow?
 3. Does one striped stream's highest rate rise with the machines, from 5 to 10 and 20? How does its tail grow, given that a stall of any of them delays it?
+
+## Method
+
+Virtual 8-core machines in five racks, with TLS and five replicas. They are about 2 ms apart, through a tunnel that takes their own cores. Each job had a fresh seed.
+*The part* is `make_big_night.py --machines 25`: 3,120 streams, 30.8M rounds and 970M defects a second. Cores are a machine's mean, by `bench/machine_time.py`, and `bench/holds.py` gave the verdicts.
+*Steal* is what the hosts took: the mean, and the most from one machine. Every run is listed, and none had a wrong or missing correction.
+
+## Before any change
+
+2dbbda62, on 25 Zen 4 machines. Nothing held.
+
+| Load | Seconds | Lag: median; p99, ms | Streams over 50 ms | Streams that moved | Busy cores | Units; generator; node | Steal |
+|---|---|---|---|---|---|---|---|
+| The part | 20 | 50; 3,572, with refusals | 3,097 | 1,507 | 4.95 | 2.14; 0.98; 0.86 | 1.6; 4.4 |
+| Half of it | 20 | 24; 152 | 1,588 | 1,777 | 2.94 | 1.11; 0.60; 0.58 | 1.7; 4.5 |
+| Half of it | 15 | 21; 58 | 1,102 | 1,320 | 2.98 | 1.12; 0.63; 0.58 | 1.2; 4.2 |
+| 0.4 of it. Two machines are slow, and a rack loses power and returns. | 60 | 23; 96 | 2,123 | 2,570 | 2.58 | 0.92; 0.54; 0.52 | 1.2; 4.3 |
+
+- **The acknowledgement is nearly all of the lag:** 19 ms of a median of 21. A lone striped stream, which gets no long turns, is acknowledged in 8.
+- **Shunning emptied every machine whose host was busy,** two of five in most cells. At the full load that left the other three with about one idle core each, and two cells fell seconds behind. In the fault run, 70 streams moved six times or more.
+- The rack's loss cost a gap of 585 ms, and 1,000 to 1,400 streams were late in each of the next eight seconds. Its return did no harm.
+
+One endless d=51 stream at a round a microsecond, for 12 or 15 s. It kept up in all but the last row, whose backlog grew.
+
+| Bulk noise | Substreams | Lag: median; p99, ms | Median acknowledgement | Busy cores |
+|---|---|---|---|---|
+| 0.1% | 5, as it chose | 16; 301 | 8 | 1.2 |
+| 0.3% | 13, as it chose | 64; 440 | 13 | 2.4 |
+| 0.3% | 25 | 36; 301 | 12 | 2.4 |
+| 0.5% | 19, as it chose | 791; 1,409 | 22 | 4.2 |
+| 0.5% | 50 | 98; 627 | Not read | 4.1 |
+
+So a stream ran at the pace of its slowest machine, with half of all cores idle.
+
+### What steal is
+
+A machine with two busy cores showed 4.4 of steal, so it can't be a quota. A small program ran threads for 2 s that either spun, or slept for 0.5 ms at a time, and added up the time that they lost.
+
+| Eight threads that | The five worst hosts | The five best |
+|---|---|---|
+| Sleep | 28 to 48% lost, with waits of up to 45 ms | 0 to 2% |
+| Spin | 3 to 39% lost, and under 20% on four | 1 to 2% |
+
+So most steal is the wait of a halted virtual core for the host's scheduler. Each wake-up on a round's path pays it.
+
+**Wrong guess: that keeping the cores awake would help.** With a spinner of the idle class on every core, steal fell to 0.6, but half the part had a median of 39 ms and a p99 of 496. The whole part fell 17 s behind, and the 0.1% stream had 55 and 430 ms.
+The spinners probably took time from the tunnel, which runs in another control group, or from the cores' other hardware threads. That wasn't traced.
