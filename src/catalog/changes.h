@@ -99,7 +99,10 @@ struct AdvanceRun {
   std::string failure;
   std::optional<int64_t> ran_ms;  ///< At its end: how long ago its clocks started.
   std::optional<uint64_t> shots;  ///< In `result`.
-  SG_FIELDS(run, to, start_ms, result, failure, ran_ms, shots)
+  RunUsage usage;                 ///< At its end.
+  /// If it is set, the run must be at `to` already. It now waits for this, or with "" for nothing.
+  std::optional<std::string> waits_for;
+  SG_FIELDS(run, to, start_ms, result, failure, ran_ms, shots, usage, waits_for)
 };
 /// It does nothing unless the run is opening.
 struct CreateRunStreams {

@@ -51,6 +51,14 @@ struct RunRoom {
 /// It only rises, and stays at the first of the last three that it reaches.
 enum class RunState : uint8_t { kQueued, kOpening, kRunning, kDone, kCancelled, kFailed };
 
+/// What a run has used, and how late it was.
+struct RunUsage {
+  double core_seconds = 0;
+  std::optional<double> lag_p99_ms;  ///< Nothing if it had no corrections on a clock.
+  SG_FIELDS(core_seconds, lag_p99_ms)
+  bool operator==(const RunUsage&) const = default;
+};
+
 /// One workload of a job. Extending the job adds another.
 struct JobRun {
   RunTag tag = 0;
@@ -75,8 +83,12 @@ struct JobRun {
   bool keeps_devices = false;     ///< So that its failed shots can be drawn again.
   bool counts_splitting = false;  ///< `shots` surely includes the runs of splitting, which 0.3.0 left out.
   uint64_t prior_shots = 0;       ///< Those of the results that the job went on from, which `shots` includes.
+  RunUsage usage;                 ///< Set at its end. Earlier releases drop it, and the two that follow.
+  std::string waited_for;         ///< What last held it up, or "".
+  bool still_waits = false;       ///< For `waited_for`.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure, room, shots, keeps_devices, counts_splitting, prior_shots)
+            ended_ms, failure, room, shots, keeps_devices, counts_splitting, prior_shots, usage, waited_for,
+            still_waits)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }

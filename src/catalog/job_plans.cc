@@ -16,6 +16,7 @@ constexpr size_t kMostRuns = 100;
 /// etcd takes 1.5 MiB. The rest is for what runs gain as they end: a result, and a failure of so many bytes.
 constexpr size_t kMostRecordBytes = size_t{1} << 20;
 constexpr size_t kLongestFailure = 2000;
+constexpr size_t kLongestWait = 400;
 
 void check_file(const JobFile& file, bool may_have_models = false) {
   const auto is_content_id = [](const std::string& id) {
@@ -50,6 +51,7 @@ void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoo
 void end_run(JobRun& run, RunState state, int64_t time_ms) {
   run.state = state;
   run.ended_ms = time_ms;
+  run.still_waits = false;
   if (!run.keeps_devices) run.devices = {};
 }
 
@@ -197,10 +199,17 @@ struct JobPlanner {
     JobRecord job = *find();
     JobRun& run = job.runs[job.number_of(job.current()) - 1];
     if (run.tag != advance.run || run.has_ended()) return;
+    if (const std::optional<std::string>& cause = advance.waits_for) {
+      if (advance.to != run.state) return;
+      run.still_waits = !cause->empty();
+      if (run.still_waits) run.waited_for = fmt::format("{:.{}}", *cause, kLongestWait);
+      return edit.put(job);
+    }
     if (advance.to == RunState::kQueued && return_to_queue(run)) return edit.put(job);
     if (advance.to <= run.state) return;
     if (advance.to > RunState::kFailed) throw Error("a job has no such state");
     run.state = advance.to;
+    run.still_waits = false;
     if (advance.to == RunState::kOpening) {
       for (const auto& [user, need] : run.room.users) edit.share_room(user, /*takes_much=*/true);
     }
@@ -212,6 +221,7 @@ struct JobPlanner {
               advance.ran_ms ? run.started_ms + *advance.ran_ms : change.time_ms);
       run.result = advance.result;
       run.shots = advance.shots;
+      run.usage = advance.usage;
       run.counts_splitting = catalog.version >= ClusterVersion::k5;
       if (advance.to == RunState::kFailed)
         run.failure = fmt::format("{:.{}}", advance.failure, kLongestFailure);

@@ -16,7 +16,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kExamples = R"(Examples:
-  seamgrid job list --cluster cluster.toml
+  seamgrid job list --cluster cluster.toml --since 12h
   export SEAMGRID_CLUSTER=cluster.toml
   seamgrid job show 3f9c01ab
   seamgrid job wait 3f9c01ab && seamgrid job fetch 3f9c01ab --out results
@@ -26,6 +26,7 @@ See docs/jobs.md.)";
 
 struct Options {
   std::string id;
+  double since_s = INFINITY;
   bool json = false;
   bool plots = true;
   Path out;
@@ -35,11 +36,11 @@ struct Options {
 };
 
 void list(const Options& options, const Administration& cluster) {
-  Json jobs = Json::array();
-  for (const JobRecord& job : JobClient(cluster).list()) jobs.push_back(job_summary(job));
-  fmt::print("{}", options.json ? json_text(jobs)
-                                : text_table(jobs, {"id", "user", "name", "state", "runs", "streams",
-                                                    "submitted", "seconds"}));
+  const Json jobs = JobClient(cluster).list(std::chrono::duration<double>(options.since_s));
+  fmt::print("{}", options.json
+                       ? json_text(jobs)
+                       : text_table(jobs, {"id", "user", "name", "state", "runs", "streams", "submitted",
+                                           "seconds", "core_seconds", "lag_p99_ms", "reason"}));
 }
 
 std::string pace_text(const Json& job) {
@@ -74,6 +75,9 @@ void show(const Options& options, const Administration& cluster) {
   if (job.at("ended").is_null() && !job.at("seconds_left").is_null())
     text += fmt::format(", about {} left", short_time(job.at("seconds_left")));
   if (const std::string failure = job.at("failure"); !failure.empty()) text += ": " + failure;
+  if (const std::string reason = job.at("reason"); !reason.empty() && job.at("state") != "failed")
+    text += "\nIt " + reason + ".";
+  text += fmt::format("\nIt has used {:.1f} core-seconds.", job.at("core_seconds").get<double>());
   for (const Json& run : job.at("failed_runs")) {
     if (run.at("run") != job.at("run"))
       text += fmt::format("\nRun {} failed: {}", run.at("run").dump(), run.at("failure").get<std::string>());
@@ -139,7 +143,16 @@ Command::Action configure(CLI::App& app) {
     }
     return &verb;
   };
-  add("list", "List your jobs", list)->add_flag("--json", options->json, "Print JSON");
+  CLI::App* const listing =
+      add("list", "List your jobs: what each has used, its lag, and why it waited or failed", list);
+  listing->add_flag("--json", options->json, "Print JSON");
+  listing
+      ->add_option("--since", options->since_s,
+                   "Leave out jobs that ended longer ago, such as 90m, 12h or 7d")
+      ->check(CLI::NonNegativeNumber)
+      ->transform(
+          CLI::AsNumberWithUnit(std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
+                                CLI::AsNumberWithUnit::UNIT_REQUIRED));
   add("show", "Show its lag, backlog and cores, and each point's shots, errors and time left", show)
       ->add_flag("--json", options->json, "Print JSON");
   add("wait", "Wait for a job's end. The exit status is 1 unless it is done", wait);

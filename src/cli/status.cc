@@ -52,8 +52,9 @@ void print_text(const Json& status, bool has_catalog, bool all) {
   const Json nodes = all ? status["nodes"] : notable_nodes(status["nodes"]);
   fmt::print("Cluster {}. {}\n", status["cluster"].get<std::string>(), status["promise"].get<std::string>());
   if (has_catalog) {
-    fmt::print("Streams: {}. Rounds acknowledged: {}.\n", status["streams"].size(),
-               status["acknowledged"].get<uint64_t>());
+    fmt::print("Streams: {}. Rounds acknowledged: {}. Jobs queued: {}, failed: {}.\n",
+               status["streams"].size(), status["acknowledged"].get<uint64_t>(),
+               status["job_counts"]["queued"].dump(), status["job_counts"]["failed"].dump());
   }
   fmt::print("\n{}", text_table(nodes, columns));
   if (const size_t others = status["nodes"].size() - nodes.size(); others != 0)
@@ -65,11 +66,12 @@ void print_text(const Json& status, bool has_catalog, bool all) {
   if (!running.empty()) {
     fmt::print("\nRunning jobs:\n{}",
                text_table(running, {"id", "user", "name", "seconds", "seconds_left", "backlog", "lag_ms",
-                                    "cores_wanted", "cores_used"}));
+                                    "cores_wanted", "cores_used", "core_seconds", "reason"}));
   }
   if (status["users"].empty()) return;
-  fmt::print("\n{}", text_table(status["users"], {"name", "streams", "backlog", "unread_bytes", "lag_ms",
-                                                  "refusals", "cores", "weight"}));
+  fmt::print("\n{}",
+             text_table(status["users"], {"name", "streams", "backlog", "unread_bytes", "lag_ms", "refusals",
+                                          "cores", "weight", "core_seconds", "queued_jobs", "failed_jobs"}));
 }
 
 Command::Action configure(CLI::App& app) {

@@ -17,6 +17,11 @@ double seconds_run(const JobRun& run) {
   return run.started_ms == 0 ? 0 : std::max(0.0, 1e-3 * static_cast<double>(until - run.started_ms));
 }
 
+bool is_recent(const JobRecord& job, std::chrono::duration<double> within) {
+  const JobRun& run = job.current();
+  return !run.has_ended() || std::chrono::milliseconds(unix_milliseconds() - run.ended_ms) <= within;
+}
+
 std::string page_key(const JobRecord& job) {
   constexpr size_t kDigits = 24;
   const JobRun& first = job.runs.front();
@@ -33,6 +38,20 @@ JobCursor read_job_cursor(const Blob& state, StreamSighting::Detail detail) try 
   return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob(), {}, cursor.joined};
 } catch (const Error&) {
   return {};
+}
+
+JobAccount::JobAccount(const JobRecord& job, const Paces& paces) {
+  for (const JobRun& run : job.runs) {
+    const bool has_pace = run.is_active() && paces.contains(run.tag);
+    core_seconds += has_pace ? paces.at(run.tag).core_seconds : run.usage.core_seconds;
+    lag_p99_ms = std::max(lag_p99_ms, run.usage.lag_p99_ms);
+  }
+  const JobRun& run = job.current();
+  if (run.state == RunState::kFailed) {
+    reason = run.failure;
+  } else if (!run.waited_for.empty()) {
+    reason = (run.still_waits ? "waits for " : "waited for ") + run.waited_for;
+  }
 }
 
 PointProgress JobProgress::total() const {
@@ -52,6 +71,7 @@ void JobProgress::merge(const JobProgress& other) {
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
   generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);
+  charged_cpu_seconds = std::max(charged_cpu_seconds, other.charged_cpu_seconds);
   if (other.led_seconds > led_seconds) pace = other.pace;
   led_seconds = std::max(led_seconds, other.led_seconds);
 }

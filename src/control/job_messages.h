@@ -3,6 +3,7 @@
 // What is said about jobs on a node's control port, which keeps jobs' files and shows its replicas of their
 // streams. Blobs are src/job's business.
 
+#include <chrono>
 #include <cmath>
 #include <optional>
 #include <variant>
@@ -16,6 +17,8 @@ namespace seamgrid {
 int64_t unix_milliseconds();
 /// Since its clocks started, and 0 until then. It goes by the wall clock, so it is only for showing.
 double seconds_run(const JobRun& run);
+/// Whether the job is unfinished, or ended at most so long ago.
+bool is_recent(const JobRecord& job, std::chrono::duration<double> within);
 /// Whoever has it may see the job on the status page. Only those who may read the record can work it out.
 std::string page_key(const JobRecord& job);
 
@@ -70,7 +73,32 @@ struct RunPace {
   /// Its ranges', and of all else that nodes and generators spend, as much as it has of the decoding.
   double cores = 0;
   std::vector<NodeId> slow_nodes;
-  SG_FIELDS(seconds_left, lag_ms, backlog, cores, slow_nodes)
+  double core_seconds = 0;  ///< The sum of `cores` over the whole run.
+  SG_FIELDS(seconds_left, lag_ms, backlog, cores, slow_nodes, core_seconds)
+};
+
+using Paces = std::map<RunTag, RunPace>;
+
+/// What a job's runs have used between them, and what went wrong with the last.
+struct JobAccount {
+  /// `paces` tell what a running run has used so far.
+  JobAccount(const JobRecord& job, const Paces& paces);
+
+  double core_seconds = 0;
+  std::optional<double> lag_p99_ms;  ///< The worst of the runs that have ended.
+  std::string reason;                ///< Why it has failed, waits or last waited. It may be empty.
+};
+
+/// The sums of some jobs' accounts.
+struct JobTotals {
+  double core_seconds = 0;
+  std::map<std::string, size_t> by_state{
+      {"queued", 0}, {"running", 0}, {"done", 0}, {"cancelled", 0}, {"failed", 0}};
+
+  void add(const JobRecord& job, const Paces& paces) {
+    core_seconds += JobAccount(job, paces).core_seconds;
+    ++by_state[job.state_name()];
+  }
 };
 
 /// What an active run has counted, by the lead's last look.
@@ -82,8 +110,9 @@ struct JobProgress {
   /// For how long since then it has had a lead that could act. No wall clock goes into this, so it is what
   /// work without a clock goes by, and the least that the run's age can be.
   std::optional<double> led_seconds;
-  RunPace pace;  ///< As of that.
-  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds, led_seconds, pace)
+  RunPace pace;                    ///< As of that.
+  double charged_cpu_seconds = 0;  ///< Its own part of the nodes' and generators' time, its ranges apart.
+  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds, led_seconds, pace, charged_cpu_seconds)
 
   /// The sums of the counts, and the longest time left.
   PointProgress total() const;

@@ -59,13 +59,23 @@ Json stream_json(const StreamStatus& stream) {
   return json;
 }
 
-Json users_json(const ClusterFile& cluster, const Catalog& catalog,
-                const std::vector<StreamStatus>& streams) {
+Json users_json(const ClusterFile& cluster, const Catalog& catalog, const std::vector<StreamStatus>& streams,
+                const Paces& paces) {
   std::map<std::string, StreamTotals> users;
+  std::map<RunTag, double> decoding;
   for (const auto& [name, user] : catalog.users) users[name];
   for (const StreamStatus& stream : streams) {
     users[stream.record.user].add(stream.report);
     users[stream.record.user].streams += stream.substreams.size();
+    decoding[stream.record.job_run] += stream.report.cores;
+  }
+  std::map<std::string, JobTotals> jobs;
+  for (const auto& [id, job] : catalog.jobs) {
+    jobs[job.owner].add(job, paces);
+    StreamTotals& owner = users[job.owner];
+    // Its streams' users are charged their decoding, and its owner the rest.
+    if (const JobRun& run = job.current(); run.state == RunState::kRunning && paces.contains(run.tag))
+      owner.cores += std::max(0.0, paces.at(run.tag).cores - decoding[run.tag]);
   }
   Json result = Json::array();
   for (const auto& [name, totals] : users) {
@@ -77,6 +87,9 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
                       {"unread_bytes", totals.unread_bytes},
                       {"lag_ms", totals.lag_ms},
                       {"cores", totals.cores},
+                      {"core_seconds", jobs[name].core_seconds},
+                      {"queued_jobs", jobs[name].by_state["queued"]},
+                      {"failed_jobs", jobs[name].by_state["failed"]},
                       {"weight", limits.weight},
                       {"max_cores", limits.cores == 0 ? Json() : Json(limits.cores)},
                       {"refusals", totals.refusals},
@@ -89,12 +102,8 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
 }
 
 /// Every unfinished job, and the latest others.
-Json jobs_json(const ClusterStatus& status) {
+Json jobs_json(const ClusterStatus& status, const Paces& paces) {
   constexpr size_t kMostEnded = 20;
-  std::map<RunTag, std::optional<RunPace>> paces;
-  for (const auto& [id, node] : status.nodes) {
-    if (node.reply) paces.insert(node.reply->paces.begin(), node.reply->paces.end());
-  }
   std::vector<const JobRecord*> jobs;
   for (const auto& [id, job] : status.catalog.jobs) jobs.push_back(&job);
   std::ranges::sort(jobs, {}, [](const JobRecord* job) {
@@ -105,7 +114,9 @@ Json jobs_json(const ClusterStatus& status) {
   for (size_t ended = 0; const JobRecord* job : jobs) {
     const JobRun& run = job->current();
     if (run.has_ended() && ++ended > kMostEnded) break;
-    const std::optional<RunPace> pace = run.state == RunState::kRunning ? paces[run.tag] : std::nullopt;
+    const std::optional<RunPace> pace = run.state == RunState::kRunning && paces.contains(run.tag)
+                                            ? std::optional(paces.at(run.tag))
+                                            : std::nullopt;
     shown.push_back({{"id", job->id},
                      {"user", job->owner},
                      {"name", job->name},
@@ -115,11 +126,26 @@ Json jobs_json(const ClusterStatus& status) {
                       pace && pace->seconds_left < 1e15 ? Json(std::llround(pace->seconds_left)) : Json()},
                      {"cores", run.cores},
                      {"now", pace_json(pace)}});
+    shown.back().update(account_json({*job, paces}));
   }
   return shown;
 }
 
 }  // namespace
+
+Paces paces_of(const ClusterStatus& status) {
+  Paces paces;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply) paces.insert(node.reply->paces.begin(), node.reply->paces.end());
+  }
+  return paces;
+}
+
+Json account_json(const JobAccount& account) {
+  return {{"core_seconds", std::round(account.core_seconds * 100) / 100},
+          {"lag_p99_ms", account.lag_p99_ms ? Json(*account.lag_p99_ms) : Json()},
+          {"reason", account.reason}};
+}
 
 Json pace_json(const std::optional<RunPace>& pace) {
   if (!pace) return {};
@@ -154,14 +180,18 @@ Json notable_nodes(const Json& nodes) {
 
 Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
   const std::vector<StreamStatus> streams = status.streams();
+  const Paces paces = paces_of(status);
+  JobTotals jobs;
+  for (const auto& [id, job] : status.catalog.jobs) jobs.add(job, paces);
   Json result = {{"cluster", cluster.name},
                  {"cluster_version", status.catalog.version},
                  {"promise", describe_promise(cluster, status)},
                  {"acknowledged", status.acknowledged()},
                  {"nodes", Json::array()},
-                 {"users", users_json(cluster, status.catalog, streams)},
+                 {"users", users_json(cluster, status.catalog, streams, paces)},
                  {"streams", Json::array()},
-                 {"jobs", jobs_json(status)}};
+                 {"job_counts", jobs.by_state},
+                 {"jobs", jobs_json(status, paces)}};
   for (const auto& [id, member] : status.catalog.members)
     result["nodes"].push_back(node_json(status, member));
   for (const StreamStatus& stream : streams) result["streams"].push_back(stream_json(stream));

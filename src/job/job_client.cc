@@ -42,12 +42,32 @@ void return_prior_shots(const Tallies& prior, const RunIdentity& run, Tallies& t
 
 std::string progress_line(const JobRecord& job, const JobProgress& progress) {
   const JobRun& run = job.current();
+  if (run.still_waits) return "Waiting for " + run.waited_for;
   if (run.state != RunState::kRunning || progress.points.empty())
     return run.state == RunState::kQueued ? "Queued" : "Starting";
   const PointProgress sum = progress.total();
   return fmt::format("{}, {} left | {} shots, {} errors", short_time(seconds_run(run)),
                      std::isinf(sum.seconds_left) ? "unknown time" : short_time(sum.seconds_left),
                      short_count(sum.shots), short_count(sum.errors));
+}
+
+Json job_summary(const JobRecord& job, const Paces& paces) {
+  const JobRun& run = job.current();
+  Json summary = {{"id", job.id},
+                  {"user", job.owner},
+                  {"name", job.name},
+                  {"state", job.state_name()},
+                  {"run", job.number_of(run)},
+                  {"runs", job.runs.size()},
+                  {"streams", run.stream_count()},
+                  {"cores", std::round(run.cores * 10) / 10},
+                  {"submitted", time_json(job.runs.front().submitted_ms)},
+                  {"started", time_json(run.started_ms)},
+                  {"ended", time_json(run.ended_ms)},
+                  {"seconds", if_finite(seconds_run(run))},
+                  {"failure", run.failure}};
+  summary.update(account_json({job, paces}));
+  return summary;
 }
 
 }  // namespace
@@ -66,23 +86,6 @@ std::optional<JobRecord> ended_during(const std::function<void()>& gather, RunTa
   return std::nullopt;
 }
 
-Json job_summary(const JobRecord& job) {
-  const JobRun& run = job.current();
-  return {{"id", job.id},
-          {"user", job.owner},
-          {"name", job.name},
-          {"state", job.state_name()},
-          {"run", job.number_of(run)},
-          {"runs", job.runs.size()},
-          {"streams", run.stream_count()},
-          {"cores", std::round(run.cores * 10) / 10},
-          {"submitted", time_json(job.runs.front().submitted_ms)},
-          {"started", time_json(run.started_ms)},
-          {"ended", time_json(run.ended_ms)},
-          {"seconds", if_finite(seconds_run(run))},
-          {"failure", run.failure}};
-}
-
 const Catalog& JobClient::read_catalog() {
   catalog_ =
       cluster_.client().change(catalog_.members.empty() ? cluster_.cluster().members() : catalog_.members,
@@ -90,11 +93,19 @@ const Catalog& JobClient::read_catalog() {
   return catalog_;
 }
 
-std::vector<JobRecord> JobClient::list() {
+Json JobClient::list(std::chrono::duration<double> within) {
   std::vector<JobRecord> jobs;
-  for (const auto& [id, job] : read_catalog().jobs) jobs.push_back(job);
+  for (const auto& [id, job] : read_catalog().jobs) {
+    if (is_recent(job, within)) jobs.push_back(job);
+  }
   std::ranges::sort(jobs, {}, [](const JobRecord& job) { return job.runs.front().submitted_ms; });
-  return jobs;
+  Paces paces;
+  if (std::ranges::any_of(jobs, [](const JobRecord& job) { return job.current().is_active(); }))
+    paces = paces_of(
+        gather_status(cluster_.cluster(), cluster_.client(), JobPolicy::kCountEvery, CatalogCopies::kNewest));
+  Json lines = Json::array();
+  for (const JobRecord& job : jobs) lines.push_back(job_summary(job, paces));
+  return lines;
 }
 
 JobRecord JobClient::find(const std::string& id) {
@@ -160,7 +171,8 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Outlo
 Json JobClient::show(const std::string& id) {
   const JobRecord job = find(id);
   Outlook outlook;
-  const Json report = results_now(job, job.current(), &outlook).report;
+  const RunResults results = results_now(job, job.current(), &outlook);
+  const Json& report = results.report;
   Json points = report.at("points");
   double longest = 0;
   for (Json& point : points) {
@@ -168,7 +180,9 @@ Json JobClient::show(const std::string& id) {
     point["seconds_left"] = if_finite(left);
     longest = std::max(longest, left);
   }
-  Json shown = job_summary(job);
+  Json shown = job_summary(job, {{job.current().tag, outlook.pace.value_or(RunPace{})}});
+  if (const auto p99 = results.lag_p99_ms())
+    shown["lag_p99_ms"] = std::max(shown.at("lag_p99_ms"), Json(*p99));
   shown["seconds_left"] = if_finite(longest);
   shown["page"] = "/job-" + page_key(job);
   shown["now"] = pace_json(outlook.pace);

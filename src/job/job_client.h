@@ -14,8 +14,8 @@ class JobClient {
   /// `cluster` must outlive this.
   explicit JobClient(const Administration& cluster) : cluster_(cluster) {}
 
-  /// Oldest first.
-  std::vector<JobRecord> list();
+  /// A line for each job that is unfinished or ended within that time, oldest first.
+  nlohmann::ordered_json list(std::chrono::duration<double> within);
   JobRecord find(const std::string& id);
   /// Its state, lag and pace, and each point's shots, errors and time left.
   nlohmann::ordered_json show(const std::string& id);
@@ -51,8 +51,5 @@ class JobClient {
 /// neither what was gathered counts, nor a failure to gather.
 std::optional<JobRecord> ended_during(const std::function<void()>& gather, RunTag run,
                                       const std::function<JobRecord()>& find_job);
-
-/// A line of `job list`.
-nlohmann::ordered_json job_summary(const JobRecord& job);
 
 }  // namespace seamgrid

@@ -43,6 +43,11 @@ struct RunResults {
   std::string basis;
   std::map<std::string, Tally> own;
 
+  /// Nothing if no correction has had a lag.
+  std::optional<double> lag_p99_ms() const {
+    const auto& lag = report.at("lag_ms");
+    return lag.at("max") > 0 ? std::optional(lag.at("p99").get<double>()) : std::nullopt;
+  }
   JobResult stored() const;
   static RunResults from(const JobResult& stored);
 };

@@ -5,9 +5,13 @@
 namespace seamgrid {
 
 ProgressNews ProgressNews::of(const JobProgress& progress) {
-  return {
-      {{}, progress.server_cpu_seconds, progress.generator_cpu_seconds, progress.led_seconds, progress.pace},
-      static_cast<uint32_t>(progress.points.size())};
+  return {{{},
+           progress.server_cpu_seconds,
+           progress.generator_cpu_seconds,
+           progress.led_seconds,
+           progress.pace,
+           progress.charged_cpu_seconds},
+          static_cast<uint32_t>(progress.points.size())};
 }
 
 ProgressNews ProgressNews::all_of(const JobProgress& progress) {

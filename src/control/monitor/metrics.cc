@@ -21,7 +21,7 @@ std::string heading(std::string_view name, std::string_view help) {
 
 }  // namespace
 
-std::string metrics_text(const NodeStatus& node, bool lacks_entries) {
+std::string metrics_text(const NodeStatus& node, bool lacks_entries, bool with_names) {
   const NodeReport& report = node.report;
   std::string text;
   const auto of_node = [&](std::string_view name, std::string_view help, double value) {
@@ -53,6 +53,29 @@ std::string metrics_text(const NodeStatus& node, bool lacks_entries) {
   for (const auto& [name, count] : report.counters)
     of_node(name + "_total", "Since the node started.", count);
 
+  JobTotals all_jobs;
+  std::map<std::string, JobTotals> jobs_by_user;
+  for (const auto& [id, job] : node.catalog.jobs) {
+    all_jobs.add(job, node.paces);
+    jobs_by_user[job.owner].add(job, node.paces);
+  }
+  text += heading("jobs", "The whole cluster's jobs in that state.");
+  for (const auto& [state, count] : all_jobs.by_state)
+    text += fmt::format("seamgrid_jobs{{state=\"{}\"}} {}\n", state, count);
+  if (!with_names) return text;
+
+  const auto of_owners = [&](std::string_view name, std::string_view help, const auto& value) {
+    text += heading(name, help);
+    for (const auto& [user, totals] : jobs_by_user)
+      text += fmt::format("seamgrid_{}{{user=\"{}\"}} {}\n", name, label_text(user), value(totals));
+  };
+  of_owners("jobs_core_seconds", "What the user's jobs have used of the whole cluster, but for deleted ones.",
+            [](const JobTotals& totals) { return totals.core_seconds; });
+  of_owners("jobs_queued", "The user's queued jobs.",
+            [](const JobTotals& totals) { return totals.by_state.at("queued"); });
+  of_owners("jobs_failed", "The user's failed jobs.",
+            [](const JobTotals& totals) { return totals.by_state.at("failed"); });
+
   // By user and not by stream, since streams come and go without end.
   std::map<std::string, StreamTotals> users;
   for (const StreamReport& stream : report.streams) {
@@ -77,23 +100,37 @@ std::string metrics_text(const NodeStatus& node, bool lacks_entries) {
            "The worst recent time from a window being saved to its correction being sent.",
            [](const StreamTotals& totals) { return totals.lag_ms / 1000; });
 
+  using Figure = std::optional<double>;
   const auto of_jobs = [&](std::string_view name, std::string_view help, const auto& value) {
     text += heading(name, help);
     for (const auto& [id, job] : node.catalog.jobs) {
-      const JobRun& run = job.current();
-      if (run.state != RunState::kRunning || !node.paces.contains(run.tag)) continue;
-      text += fmt::format("seamgrid_{}{{id=\"{}\",user=\"{}\"}} {}\n", name, label_text(id),
-                          label_text(job.owner), value(run, node.paces.at(run.tag)));
+      if (const Figure figure = is_recent(job, std::chrono::hours(24)) ? value(job) : Figure()) {
+        text += fmt::format("seamgrid_{}{{id=\"{}\",user=\"{}\"}} {}\n", name, label_text(id),
+                            label_text(job.owner), *figure);
+      }
     }
   };
-  of_jobs("job_lag_seconds", "A running job's worst recent lag, in the whole cluster.",
-          [](const JobRun&, const RunPace& pace) { return pace.lag_ms / 1000; });
-  of_jobs("job_backlog_rounds", "Its rounds that are due and not yet corrected.",
-          [](const JobRun&, const RunPace& pace) { return pace.backlog; });
-  of_jobs("job_cores", "The cores that it gets.",
-          [](const JobRun&, const RunPace& pace) { return pace.cores; });
-  of_jobs("job_wanted_cores", "The cores that its clocks are expected to take.",
-          [](const JobRun& run, const RunPace&) { return run.cores; });
+  const auto of_running_jobs = [&](std::string_view name, std::string_view help, const auto& value) {
+    of_jobs(name, help, [&](const JobRecord& job) {
+      const JobRun& run = job.current();
+      const bool has_pace = run.state == RunState::kRunning && node.paces.contains(run.tag);
+      return has_pace ? Figure(value(run, node.paces.at(run.tag))) : Figure();
+    });
+  };
+  of_jobs("job_core_seconds", "What a job of the last day has used of the whole cluster.",
+          [&](const JobRecord& job) { return Figure(JobAccount(job, node.paces).core_seconds); });
+  of_jobs("job_lag_p99_seconds", "The worst p99 lag of its runs that have ended.", [](const JobRecord& job) {
+    const Figure ms = JobAccount(job, {}).lag_p99_ms;
+    return ms ? Figure(*ms / 1000) : ms;
+  });
+  of_running_jobs("job_lag_seconds", "A running job's worst recent lag, in the whole cluster.",
+                  [](const JobRun&, const RunPace& pace) { return pace.lag_ms / 1000; });
+  of_running_jobs("job_backlog_rounds", "Its rounds that are due and not yet corrected.",
+                  [](const JobRun&, const RunPace& pace) { return pace.backlog; });
+  of_running_jobs("job_cores", "The cores that it gets.",
+                  [](const JobRun&, const RunPace& pace) { return pace.cores; });
+  of_running_jobs("job_wanted_cores", "The cores that its clocks are expected to take.",
+                  [](const JobRun& run, const RunPace&) { return run.cores; });
   return text;
 }
 

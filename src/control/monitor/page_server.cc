@@ -21,7 +21,7 @@ nlohmann::ordered_json without_names(nlohmann::ordered_json status, const std::s
   for (auto& job : status["jobs"]) {
     if (job["id"] == own_job) continue;
     job["id"] = job["user"] = job["name"] = "(hidden)";
-    job["x_name"] = job["shots"] = job["errors"] = nullptr;
+    job["reason"] = job["x_name"] = job["shots"] = job["errors"] = nullptr;
     job["points"].clear();
   }
   for (auto& node : status["nodes"]) node["data_dir"] = nullptr;
@@ -64,11 +64,7 @@ HttpReply PageServer::answer(const HttpRequest& request) {
   if (path != "/metrics") return {.status = 404};
   NodeStatus status = own_status_();
   const bool is_behind = lacks_entries(cluster_, self_, status, client_, 2s);
-  if (!with_names) {
-    status.report.streams.clear();
-    status.paces.clear();
-  }
-  return {200, metrics_text(status, is_behind), "text/plain; version=0.0.4; charset=utf-8"};
+  return {200, metrics_text(status, is_behind, with_names), "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 nlohmann::ordered_json PageServer::recent_status(bool with_names, const std::string& key) {

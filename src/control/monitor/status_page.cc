@@ -109,6 +109,8 @@ std::string summary_html(const Json& status) {
          figure("Streams", count_html(status.at("streams").size())) +
          figure("Rounds acknowledged", count_html(status.at("acknowledged"))) +
          figure("Backlog, rounds", count_html(backlog)) +
+         figure("Jobs queued", count_html(status.at("job_counts").at("queued"))) +
+         figure("Jobs failed", count_html(status.at("job_counts").at("failed"))) +
          figure("Worst lag", fmt::format("{:.1f} ms", lag_ms)) + "</dl>\n";
 }
 
@@ -164,8 +166,11 @@ std::string jobs_html(const Json& jobs) {
                                  {"lag_ms", "Worst lag, ms", Style::kTenths},
                                  {"cores_wanted", "Cores wanted", Style::kTenths},
                                  {"cores_used", "Cores used", Style::kTenths},
+                                 {"core_seconds", "Core-seconds", Style::kTenths},
+                                 {"lag_p99_ms", "p99 lag, ms", Style::kTenths},
                                  {"shots", "Shots", Style::kCount},
-                                 {"errors", "Errors", Style::kCount}});
+                                 {"errors", "Errors", Style::kCount},
+                                 {"reason", "Reason", Style::kText}});
   for (const Json& job : jobs) html += error_rate_chart(job);
   return html;
 }
@@ -195,6 +200,9 @@ std::string status_page(const Json& status) {
                      {"unread_bytes", "Unread", Style::kBytes},
                      {"max_unread_bytes", "Unread limit", Style::kBytes},
                      {"cores", "Cores", Style::kTenths},
+                     {"core_seconds", "Jobs' core-seconds", Style::kTenths},
+                     {"queued_jobs", "Jobs queued", Style::kCount},
+                     {"failed_jobs", "Jobs failed", Style::kCount},
                      {"weight", "Weight", Style::kCount},
                      {"lag_ms", "Worst lag, ms", Style::kTenths},
                      {"refusals", "Refusals", Style::kCount}}) +

@@ -15,6 +15,7 @@ void Lead::step(const GeneratorState& state) {
   if (const Time before = std::exchange(stepped_at_, now); now > before + LeadPolicy::kLongestStall)
     setbacks_.on_failure(before, now);
   follow(state, now);
+  shares_ = roster_.shares_of_cpu();
   const bool has_majority = roster_.has_quorum();
   if (has_majority && runs_.size() == catalog_->stream_counts.size()) able_at_ = now;
   holds_ = now < able_at_ + LeadPolicy::kTimeout && !keeps_failing();
@@ -29,7 +30,7 @@ void Lead::step(const GeneratorState& state) {
     run.count();
     RunPace pace = roster_.pace_of(tag);
     pace.backlog = std::max(pace.backlog, run.backlog_by_cursors(roster_.open_streams(tag)));
-    run.note_pace(std::move(pace), roster_.share_of_decoding(tag));
+    run.note_pace(std::move(pace));
   }
   const bool is_opening = std::ranges::any_of(
       catalog_->jobs, [](const auto& job) { return job.second.current().state == RunState::kOpening; });
@@ -127,7 +128,7 @@ void Lead::on_reply(NodeId from, VisitReply reply) {
   const Roster::CpuGain cpu = roster_.on_report(from, std::move(reply.report), reply.accepted, loop_.now());
   for (auto& [tag, run] : runs_) {
     if (reply.runs.contains(tag)) run.on_changes(reply.runs.at(tag));
-    run.add_cpu_seconds(cpu.server, cpu.generator);
+    run.add_cpu_seconds(cpu.server, cpu.generator, shares_.contains(tag) ? shares_.at(tag) : 0);
   }
   for (const RangeResult& result : reply.results) dealer_.on_result(from, result);
   Contact& contact = contacts_.at(from);

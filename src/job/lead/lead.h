@@ -67,6 +67,7 @@ class Lead {
   std::shared_ptr<const JobCatalog> catalog_;
   Roster roster_;
   RangeDealer dealer_;
+  std::map<RunTag, double> shares_;     ///< `Roster::shares_of_cpu`, as of the last step.
   LedRuns runs_;                        ///< Invariant: each is active in `catalog_`.
   std::map<NodeId, Contact> contacts_;  ///< Invariant: the members of `roster_`.
   uint64_t visits_ = 0;

@@ -67,7 +67,8 @@ void LedRun::on_changes(const VisitReply::Run& changes) {
   older_led_seconds_ = std::max(older_led_seconds_, seconds ? *seconds - total.seconds_left : INFINITY);
 }
 
-void LedRun::add_cpu_seconds(double of_servers, double of_generators) {
+void LedRun::add_cpu_seconds(double of_servers, double of_generators, double share) {
+  counts_.progress.charged_cpu_seconds += share * (of_servers + of_generators);
   if (seconds_.value_or(0) == 0) return;
   counts_.progress.server_cpu_seconds += of_servers;
   counts_.progress.generator_cpu_seconds += of_generators;
@@ -92,6 +93,12 @@ std::map<uint32_t, double> LedRun::reach_of_late_points() const {
   return reach;
 }
 
+size_t LedRun::unfinished_streams() const {
+  const auto is_done = [](const auto& stream) { return stream.second.cursor.done; };
+  return planned_->streams.size() -
+         std::min<size_t>(planned_->streams.size(), std::ranges::count_if(counts_.streams, is_done));
+}
+
 Round LedRun::backlog_by_cursors(size_t fed_streams) const {
   const Duration age = from_seconds(seconds_.value_or(0)) - LeadPolicy::kCursorsAge;
   struct Sums {
@@ -100,11 +107,9 @@ Round LedRun::backlog_by_cursors(size_t fed_streams) const {
     Round counted = 0;  ///< That has the streams whose replicas are all away.
   };
   std::map<uint32_t, Sums> by_point;
-  size_t unfinished = 0;
   for (uint32_t index = 0; index < planned_->streams.size(); ++index) {
     const auto seen = counts_.streams.find(index);
     const StreamSighting stream = seen != counts_.streams.end() ? seen->second : StreamSighting();
-    unfinished += stream.cursor.done ? 0 : 1;
     if (index >= planned_->whole_streams) continue;
     const PointProgress& point = counts_.progress.points[planned_->places[index].point];
     Sums& sums = by_point[planned_->places[index].point];
@@ -118,7 +123,7 @@ Round LedRun::backlog_by_cursors(size_t fed_streams) const {
   Round backlog = 0;
   for (const auto& [point, sums] : by_point)
     backlog += sums.due - std::min(sums.due, std::max(sums.read, sums.counted));
-  return unfinished > fed_streams ? backlog : 0;
+  return unfinished_streams() > fed_streams ? backlog : 0;
 }
 
 void LedRun::count() {
@@ -135,7 +140,9 @@ void LedRun::count() {
       const RangeCount count = dealer_.splits().count(planned_->tag, i);
       const double by_clock = std::max(0.0, planned_->plan.seconds.value_or(INFINITY) - led_seconds());
       const SplitTally of_successor = count.of_successor.value_or(SplitTally());
-      ranges_cpu_seconds_ += count.split->seconds + of_successor.seconds;
+      // An estimate's time includes that of the job's earlier runs.
+      const double earlier = point.split->tally().seconds + point.outdated.seconds;
+      ranges_cpu_seconds_ += std::max(0.0, count.split->seconds + of_successor.seconds - earlier);
       points[i] = {.seconds_left = std::min(by_clock, dealer_.splits().seconds_left(planned_->tag, i)),
                    .unlogged = Blob(pack(count)),
                    .split_runs = count.split->finished + (count.hides_successor ? 0 : of_successor.finished)};
@@ -157,15 +164,13 @@ void LedRun::count() {
   }
 }
 
-void LedRun::note_pace(RunPace pace, double share_of_decoding) {
+void LedRun::note_pace(RunPace pace) {
   JobProgress& progress = counts_.progress;
   if (seconds_.value_or(0) == 0) return;
-  readings_.push_back(
-      {*seconds_, progress.server_cpu_seconds + progress.generator_cpu_seconds, ranges_cpu_seconds_});
+  readings_.push_back({*seconds_, pace.core_seconds = core_seconds()});
   if (readings_.size() > LeadPolicy::kCountsForCores + 1) readings_.pop_front();
   const auto& [first, last] = std::tie(readings_.front(), readings_.back());
-  const double used =
-      share_of_decoding * (last.of_cluster - first.of_cluster) + last.of_ranges - first.of_ranges;
+  const double used = last.core_seconds - first.core_seconds;
   pace.cores = last.seconds > first.seconds ? used / (last.seconds - first.seconds) : progress.pace.cores;
   pace.seconds_left = progress.total().seconds_left;
   progress.pace = std::move(pace);

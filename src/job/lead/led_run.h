@@ -20,17 +20,21 @@ class LedRun {
   /// Call it at each step, once the run's clocks have a start. Time counts only while it `can_deal`.
   void note_time(Duration since_start, bool can_deal);
   void on_changes(const VisitReply::Run& changes);
-  void add_cpu_seconds(double of_servers, double of_generators);
+  /// The run is charged that `share` of both.
+  void add_cpu_seconds(double of_servers, double of_generators, double share);
   /// Sums the points afresh.
   void count();
   /// Call it after a count, with what `Roster` gives.
-  void note_pace(RunPace pace, double share_of_decoding);
+  void note_pace(RunPace pace);
 
   const std::shared_ptr<const PlannedRun>& planned() const { return planned_; }
   const RunCounts& counts() const { return counts_; }
   /// Since its clocks started. Nothing while that isn't known.
   std::optional<double> seconds() const { return seconds_; }
   double led_seconds() const { return counts_.progress.led_seconds.value_or(0); }
+  /// With its ranges' as of the last count.
+  double core_seconds() const { return counts_.progress.charged_cpu_seconds + ranges_cpu_seconds_; }
+  size_t unfinished_streams() const;
   bool has_finished() const;
   /// Generators tell only the backlog of streams that they feed. If there are others, this is that of all.
   Round backlog_by_cursors(size_t fed_streams) const;
@@ -52,8 +56,7 @@ class LedRun {
 
   struct CpuReading {
     double seconds = 0;  ///< Of the run.
-    double of_cluster = 0;
-    double of_ranges = 0;
+    double core_seconds = 0;
   };
 
   /// By point: how far into the run its slowest stream has been corrected, if that is behind its clock.

@@ -29,11 +29,12 @@ TEST(LedRun, IsChargedItsShareOfTheClustersRecentCpuTime) {
   LedRun run(PointsJob(1, 0).planned, dealer);
   for (int second = 1; second <= 20; ++second) {
     run.note_time(second * 1s, true);
-    run.add_cpu_seconds(second <= 10 ? 100 : 6, 2);
+    run.add_cpu_seconds(second <= 10 ? 100 : 6, 2, 0.25);
     run.count();
-    run.note_pace({}, 0.25);
+    run.note_pace({});
   }
   EXPECT_DOUBLE_EQ(run.counts().progress.pace.cores, 2);
+  EXPECT_DOUBLE_EQ(run.counts().progress.pace.core_seconds, 0.25 * (10 * 102 + 10 * 8));
 }
 
 }  // namespace

@@ -36,6 +36,9 @@ struct LeadPolicy {
   /// A run's cores are a mean over so many counts.
   static constexpr size_t kCountsForCores = 4;
 
+  /// An active run's record says what it waits for once that has lasted so long, which no takeover does.
+  static constexpr Duration kTellWaitAfter = Ms(10'000);
+
   /// Runs that it changes at once. Ending one takes a thread.
   static constexpr size_t kRunsAtOnce = 8;
   static constexpr uint32_t kStreamsPerChange = 1024;

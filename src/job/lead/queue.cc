@@ -11,7 +11,10 @@
 namespace seamgrid {
 
 const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t unread_room,
-                               const HeldBytes& held) {
+                               const HeldBytes& held, Waits* waits) {
+  const auto note = [&](const JobRecord* job, const std::string& cause) {
+    if (waits != nullptr) waits->try_emplace(job->id, cause);
+  };
   const double share = catalog.share_of_streams;
   double taken = 0;
   uint64_t reserved = 0;
@@ -49,8 +52,12 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
       if (streams == 0) continue;
       const JobCatalog::Share& limits = catalog.users.at(user);
       const uint64_t bytes = run.room.of_user(user, share);
-      const bool fits = streams + being_opened[user] <= limits.free_streams &&
-                        bytes + reserved_by[user] <= limits.unread_bytes;
+      const bool has_streams = streams + being_opened[user] <= limits.free_streams;
+      const bool fits = has_streams && bytes + reserved_by[user] <= limits.unread_bytes;
+      if (!fits)
+        note(job, fmt::format("room within user {}'s limit on {}", user,
+                              has_streams ? "unread_bytes" : "streams"));
+      if (waiting.contains(user)) note(job, fmt::format("an earlier job of user {}", user));
       may_start = may_start && fits && !waiting.contains(user);
       // Unless a limit has been lowered so far that it never will.
       if (!fits && streams <= limits.streams && bytes <= limits.unread_bytes) waiting.insert(user);
@@ -68,6 +75,7 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
         (!are_cores_awaited && (taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores));
     const bool lacks_room = !run.room.users.empty() && (is_room_awaited || !has_room(run));
     if (has_cores && !lacks_room) return job;
+    note(job, has_cores ? "room for its unread rounds on the nodes" : "cores, which other jobs' clocks need");
     // Streams that nobody reads may hold its room for ever, and no run's end would help it.
     if (const uint64_t bytes = run.room.of_all(share);
         lacks_room && bytes <= unread_room && held_by_all + bytes > unread_room)

@@ -35,6 +35,19 @@ TEST_F(Queue, ClocksThatDoNotFitWaitAndAreNotPassedByLaterOnes) {
   EXPECT_EQ(next(), "large");
 }
 
+TEST_F(Queue, SaysWhatEachRunWaitsFor) {
+  add("running", "ada", 50, RunState::kRunning);
+  add("large", "grace", 500);
+  add("too many", "emmy", 1);
+  add("behind it", "emmy", 1);
+  catalog_.jobs["too many"].runs[0].streams["emmy"] = 101;
+  Waits waits;
+  EXPECT_EQ(next_to_start(catalog_, 100, UINT64_MAX, {}, &waits), nullptr);
+  EXPECT_EQ(waits, (Waits{{"large", "cores, which other jobs' clocks need"},
+                          {"too many", "room within user emmy's limit on streams"},
+                          {"behind it", "an earlier job of user emmy"}}));
+}
+
 TEST_F(Queue, TheOwnerWithLeastRunningForTheirWeightGoesFirst) {
   add("running", "ada", 20, RunState::kRunning);
   add("also running", "grace", 10, RunState::kRunning);

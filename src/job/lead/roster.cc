@@ -129,16 +129,18 @@ RunPace Roster::pace_of(RunTag run) const {
   return pace;
 }
 
-double Roster::share_of_decoding(RunTag run) const {
-  double own = 0;
-  double all = 0;
+std::map<RunTag, double> Roster::shares_of_cpu() const {
+  // So that runs which are loading their models, or decode next to nothing, pay for what is spent on them.
+  constexpr double kLeastCores = 0.01;
+  std::map<RunTag, double> shares;
+  for (const auto& [tag, streams] : catalog_->stream_counts) shares[tag] = kLeastCores;
   for (const auto& [id, node] : present_) {
-    for (const auto& [tag, cores] : node.report.load.runs) {
-      all += cores;
-      own += tag == run ? cores : 0;
-    }
+    for (const auto& [tag, cores] : node.report.load.runs) shares[tag] += cores;
   }
-  return all > 0 ? own / all : 0;
+  double all = 0;
+  for (const auto& [tag, cores] : shares) all += cores;
+  for (auto& [tag, share] : shares) share = all > 0 ? share / all : 0;
+  return shares;
 }
 
 uint64_t Roster::unread_room() const {

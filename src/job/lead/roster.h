@@ -59,8 +59,8 @@ class Roster {
   double cores() const;
   /// Without its cores and its time left.
   RunPace pace_of(RunTag run) const;
-  /// Of all that the units do.
-  double share_of_decoding(RunTag run) const;
+  /// What each run is charged of the nodes' and generators' CPU time: about its share of the decoding.
+  std::map<RunTag, double> shares_of_cpu() const;
   /// The median. Only if any is present.
   uint64_t unread_room() const;
   /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.

@@ -48,6 +48,7 @@ AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nod
   }
   end.result =
       machine.save_result(keepers, run.tag, bytes_of(write_record(results.stored(), ClusterVersion::k2)));
+  end.usage.lag_p99_ms = results.lag_p99_ms();
   end.shots = shots_and_split_runs(results.tallies);
   return end;
 }

@@ -18,6 +18,13 @@ AdvanceRun failed(RunTag run, std::string failure) {
   return {.run = run, .to = RunState::kFailed, .failure = std::move(failure)};
 }
 
+/// Nothing if the record says so already.
+std::optional<JobChange> note_of_wait(const JobRecord& job, const std::string& cause) {
+  const JobRun& run = job.current();
+  if (cause == (run.still_waits ? run.waited_for : "")) return std::nullopt;
+  return JobChange{job.id, AdvanceRun{.run = run.tag, .to = run.state, .waits_for = cause}};
+}
+
 }  // namespace
 
 void RunSteps::step(const JobCatalog& catalog, Time now) {
@@ -33,6 +40,7 @@ void RunSteps::step(const JobCatalog& catalog, Time now) {
   for (const auto& [busy_at, job] : idle) {
     if (errands_.runs_under_way() >= LeadPolicy::kRunsAtOnce) break;
     advance(*job, catalog, now);
+    if (!errands_.is_under_way({.run = job->current().tag})) tell_wait(*job, catalog, now);
     if (const RunTag tag = job->current().tag; errands_.is_under_way({.run = tag}))
       watches_.at(tag).busy_at = now;
   }
@@ -68,6 +76,26 @@ void RunSteps::advance(const JobRecord& job, const JobCatalog& catalog, Time now
   if (lack && now >= *since + JobPolicy::kLongestLackOfRoom)
     return finish(job, failed(record.tag, *lack), catalog);
   renew_lost_streams(job.id, record.tag);
+}
+
+std::string RunSteps::obstacle_of(const JobRun& record, const JobCatalog& catalog) const {
+  if (!runs_.contains(record.tag)) return "its files";
+  if (record.state == RunState::kOpening && roster_.awaits_loading(record.tag)) return "its models to load";
+  if (const auto lacks = roster_.lacks_of_room(record.tag); !lacks.empty())
+    return fmt::format("room for user {}'s shots", lacks.begin()->first);
+  const size_t unfinished = runs_.at(record.tag).unfinished_streams();
+  if (roster_.open_streams(record.tag) >= unfinished) return {};
+  return catalog.stream_counts.at(record.tag) < unfinished
+             ? "room for its streams"
+             : "streams that no generator has: another client holds them, or most of their replicas are away";
+}
+
+void RunSteps::tell_wait(const JobRecord& job, const JobCatalog& catalog, Time now) {
+  const std::string obstacle = obstacle_of(job.current(), catalog);
+  std::optional<Time>& since = watches_.at(job.current().tag).waits_since;
+  since = obstacle.empty() ? std::nullopt : std::optional(since.value_or(now));
+  if (since && now < *since + LeadPolicy::kTellWaitAfter) return;
+  if (const auto note = note_of_wait(job, obstacle)) errands_.start({.run = job.current().tag}, {*note});
 }
 
 std::optional<std::string> RunSteps::lack_of_room(const JobRun& run, const JobCatalog& catalog) const {
@@ -190,6 +218,7 @@ void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& ca
   LedRun& run = led->second;
   end.ran_ms = std::llround(1e3 * *run.seconds());
   run.count();
+  end.usage.core_seconds = run.core_seconds();
   std::map<NodeId, Member> nodes = catalog.members;
   if (roster_.makes_do())
     std::erase_if(nodes, [&](const auto& node) { return roster_.report_of(node.first) == nullptr; });
@@ -225,9 +254,16 @@ void RunSteps::start_next(const JobCatalog& catalog) {
     if (const std::optional<std::string> reason = why_it_never_fits(catalog, job.current()))
       return errands_.start({Kind::kQueue}, {JobChange{id, failed(job.current().tag, *reason)}});
   }
+  Waits waits;
   if (const JobRecord* const job =
-          next_to_start(catalog, roster_.cores(), roster_.unread_room(), roster_.held_outside_jobs()))
-    errands_.start({Kind::kQueue}, {JobChange{job->id, AdvanceRun{job->current().tag, RunState::kOpening}}});
+          next_to_start(catalog, roster_.cores(), roster_.unread_room(), roster_.held_outside_jobs(), &waits))
+    return errands_.start({Kind::kQueue},
+                          {JobChange{job->id, AdvanceRun{job->current().tag, RunState::kOpening}}});
+  // One at a time, so that no start waits long.
+  for (const auto& [id, cause] : waits) {
+    if (const auto note = note_of_wait(catalog.jobs.at(id), cause))
+      return errands_.start({Kind::kQueue}, {*note});
+  }
 }
 
 void RunSteps::give_sign_of_majority(const JobCatalog& catalog, Time now) {

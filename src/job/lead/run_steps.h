@@ -26,9 +26,13 @@ class RunSteps {
     std::optional<Time> opened_at;  ///< When that last rose, or a majority was first ready.
     Time busy_at;                   ///< When its last errand began.
     std::optional<Time> lacks_room_since;
+    std::optional<Time> waits_since;
   };
 
   void advance(const JobRecord& job, const JobCatalog& catalog, Time now);
+  /// What keeps an active run from going on, or "".
+  std::string obstacle_of(const JobRun& record, const JobCatalog& catalog) const;
+  void tell_wait(const JobRecord& job, const JobCatalog& catalog, Time now);
   void open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now);
   void create_streams(const PlannedRun& planned, const RunNeeds& needs);
   void start_when_open(const PlannedRun& planned, Time now);
