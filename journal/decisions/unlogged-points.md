@@ -11,7 +11,7 @@ cores, or 6 TB a night. It used only as many streams as `count` said, and each s
 ## The design
 
 `RangeDecoder` turns a range of shots into the list of those that failed. It reads no clock and saves nothing, so a cluster's unit
-could run it. `PrefixCount` adds ranges in order. `RangeRun` deals them to threads.
+could run it. `PrefixCount` adds ranges in order. Threads were dealt them by a class of the sweep's own, until [sweeps took the jobs' dealer](#one-dealer-for-sweeps-and-jobs).
 
 | Choice | Other options | Why |
 |---|---|---|
@@ -65,3 +65,19 @@ a sixth of the best share, so it is never starved. Counts at a stop rule don't c
 | Other rules decode inside the range, and are counted in the first rule's tally | Points that share a key | Each point would stop at its own shot, and a job would have to keep lists of failed shots. |
 | sinter's decoders get the counted shots drawn again | A second sampler and second stop rules in Python | The first rule decodes them again too, and must give the sweep's count. |
 | `explain` finds a failed shot again from the seed | Jobs save them | It needs no new stored format. It costs the time of counting up to that shot. |
+
+## One dealer for sweeps and jobs
+
+Sweeps had two runners of their own, for counted and for split points, and jobs a dealer with two pools of workers. Each had its own rules for the size of a range, the reference's share and failures.
+Now `LocalCount` calls the jobs' dealer in process, and one pool does all leases. That removed 317 lines of the product, where 450 had been the estimate: about 170 were needed again to drive the dealer.
+
+A lease between machines may be lost, and waits for a visit. In process neither is so, and the dealer is told that.
+
+| In process | Otherwise |
+|---|---|
+| No lease is ever late. | A shot of over 5 s, or a paused sweep, would be dealt again and again. |
+| Leases grow with the count, from 2.5 ms to 250. | A point of one second would use four threads, and much would be decoded past `max_errors`. |
+| Shares don't age, and runs of splitting don't rest. | With many points, their worth would have no effect. |
+
+A thread no longer keeps to one point, and points share by measured time. 35 points of d=3 to 21 on four busy cores took 4.11 to 4.29 s of CPU, against 4.06 to 4.66, and gave the same counts and failed shots in three pairs.
+So did 70 random workloads with gaps, rivals, postselection and estimates, on one to three cores.

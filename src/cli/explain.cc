@@ -83,13 +83,17 @@ PreparedEntry entry_of(const SweepPoint& point, const nlohmann::ordered_json& re
 
 /// Of the shot that was a run's so manyth error.
 uint64_t number_of(const ShotSource& source, const Tally& counted, uint64_t failure, StatusLine& status) {
-  RangeRun search({{"the point", source, {{counted.shots, failure}}}},
-                  {.threads = usable_cores(), .kept_failed_shots = failure});
+  LocalCount search({{.stop_rules = {{counted.shots, failure}},
+                      .shots = source,
+                      .shot_work = work_of_shot(source.device->model, source.shot_length),
+                      .kept_failed_shots = failure}},
+                    {.threads = usable_cores()});
   while (!search.wait(std::chrono::seconds(1)))
-    status.show(fmt::format("Searching: {} shots", search.progress().shots()));
-  const StreamCount found = search.progress().counts.at(0);
-  if (found.errors != failure) throw Error("the point's shots gave fewer errors when they were drawn again");
-  return found.failed_shots.back().shot;
+    status.show(fmt::format("Searching: {} shots", search.progress().counts.at(0).tally.shots));
+  const RangeCount found = search.progress().counts.at(0);
+  if (found.tally.errors != failure)
+    throw Error("the point's shots gave fewer errors when they were drawn again");
+  return found.failed_shots.back();
 }
 
 /// A job reports only its totals so far. A fetch by an earlier release, or after a restore, may have put them

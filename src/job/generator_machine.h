@@ -1,10 +1,10 @@
 #pragma once
 
 #include "job/lead/lead_machine.h"
-#include "job/range_lease.h"
 #include "job/streams/share.h"
 #include "runtime/files.h"
 #include "runtime/network.h"
+#include "sweep/leases/range_lease.h"
 
 namespace seamgrid {
 

@@ -6,11 +6,11 @@
 
 #include "catalog/record.h"
 #include "job/job_report.h"
-#include "job/lead/range_dealer.h"
-#include "job/range_workers.h"
 #include "model/fixtures.testing.h"
 #include "rounds/codec.h"
 #include "sweep/check/checker.h"
+#include "sweep/leases/lease_workers.h"
+#include "sweep/leases/range_dealer.h"
 #include "sweep/run/batch_schedule.h"
 
 namespace seamgrid {
@@ -135,8 +135,8 @@ void count_a_little(const PlannedRun& run, const RunDevices& devices, uint32_t i
   SG_CHECK(lease.shots == 1 || static_cast<double>(lease.shots) * work < 1e7);
   if (work > kMostWork) return;
   lease.shots = std::min<uint64_t>(lease.shots, 2);
-  RangeDecoder decoder(source, devices.tables(point.device));
-  leased.on_result({lease, count_lease(lease, source, point.shot_work, decoder, [](auto&) { return true; })});
+  RangeDecoder decoder(source, devices.slot(point.device).tables());
+  leased.on_result({lease, count_lease(lease, source, point.shot_work, decoder)});
 }
 
 /// Only `Error` may come of a run whose plan was accepted, and it must be able to end.

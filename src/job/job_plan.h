@@ -2,9 +2,8 @@
 
 #include "control/job_messages.h"
 #include "job/prior_runs.h"
+#include "sweep/leases/planned_point.h"
 #include "sweep/plan.h"
-#include "sweep/ranges/range_run.h"
-#include "sweep/splitting/split_prefix.h"
 
 namespace seamgrid {
 
@@ -121,23 +120,7 @@ using ReadJobFile = std::function<Blob(RunTag, const JobFile&)>;
 /// What a run has to do. Whoever works it out gets the same, from the plan and the results of earlier runs.
 /// Its streams and points have no devices.
 struct PlannedRun {
-  struct Point {
-    std::string strong_id;
-    std::vector<StopRules> stop_rules;  ///< Of each of its entries.
-    Tally earlier;
-    std::optional<double> stop_s;  ///< If all its entries have one, the last.
-    // The rest is for an unlogged point.
-    std::optional<ShotSource> shots;
-    uint32_t device = 0;
-    double shot_work = 0;
-    std::string user;
-    std::optional<SplitPrefix> split;  ///< If it is split: its earlier runs, and when it is done.
-    size_t kept_failed_shots = 0;
-    /// Set if `strong_id` stands for an earlier method of splitting. `split` is then this point's, so that
-    /// no estimate has runs of both.
-    std::optional<SweepPoint> successor;
-    SplitTally outdated;  ///< Then, what earlier runs have left under `strong_id`.
-  };
+  using Point = PlannedPoint;
   struct StreamPlace {
     uint32_t point = 0;
     uint32_t device = 0;

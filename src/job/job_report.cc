@@ -4,7 +4,7 @@
 
 #include "job/files/job_files.h"
 #include "job/lead/policy.h"
-#include "job/range_lease.h"
+#include "sweep/leases/range_lease.h"
 #include "sweep/results/report.h"
 #include "sweep/unlogged.h"
 
@@ -163,53 +163,40 @@ RangeCount unlogged_count(const JobProgress& progress, size_t point) {
   return has_count ? unpack<RangeCount>(progress.points[point].unlogged.view()) : RangeCount{};
 }
 
-/// Nothing if the run has no such points.
-std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProgress& progress,
-                                            double seconds, Tallies& tallies) {
-  RangeProgress sum{.seconds = seconds};
-  RangeEffort effort;
+UnloggedTotals count_unlogged(const PlannedRun& run, const JobProgress& progress, double seconds,
+                              Tallies& tallies) {
+  UnloggedTotals sum{.seconds = seconds};
   for (size_t i = 0; i < run.points.size(); ++i) {
     if (!run.points[i].shots || run.points[i].split) continue;
     const RangeCount count = unlogged_count(progress, i);
     tallies.points.at(run.points[i].strong_id).tally += count.tally;
-    sum.counts.push_back({count.tally});
-    effort += count.effort;
-    if (!count.failure.empty())
-      sum.failures.push_back(fmt::format("the point {:.16}: {}", run.points[i].strong_id, count.failure));
+    sum.add(run.points[i], count);
   }
-  std::tie(sum.rounds, sum.defects, sum.wrong, sum.compared_with_reference, sum.cpu_seconds,
-           sum.reference_cpu_seconds) = effort.fields();
-  return sum.counts.empty() ? std::nullopt : std::optional(sum);
+  return sum;
 }
 
-/// Its `tallies` are empty if the run has no such points.
-SplitProgress add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds, bool is_final,
-                            Tallies& tallies) {
-  SplitProgress sum{.seconds = seconds};
+UnloggedTotals add_estimates(const PlannedRun& run, const JobProgress& progress, double seconds,
+                             bool is_final, Tallies& tallies) {
+  UnloggedTotals sum{.seconds = seconds};
   std::vector<SweepPoint> successors;
   for (size_t i = 0; i < run.points.size(); ++i) {
     if (!run.points[i].split) continue;
     RangeCount count = unlogged_count(progress, i);
     if (count.hides_successor && !is_final) count.of_successor.reset();
-    SplitTally& newest = sum.tallies.emplace_back();
+    sum.add(run.points[i], count);
     const auto take = [&](const std::string& strong_id, const std::optional<SplitTally>& counted) {
       SplitTally& split = tallies.points.at(strong_id).split;
-      const SplitTally earlier = std::exchange(split, counted.value_or(split));
-      newest = split;
-      sum.runs += split.finished - earlier.finished;
-      sum.decoded += split.decoded - earlier.decoded;
-      sum.cpu_seconds += split.seconds - earlier.seconds;
+      if (counted) sum.add_runs(std::exchange(split, *counted), *counted);
     };
     take(run.points[i].strong_id, count.split);
     if (const auto& successor = run.points[i].successor;
         successor && (count.of_successor || tallies.points.contains(successor->strong_id))) {
-      if (newest.finished == 0) tallies.points.erase(run.points[i].strong_id);
+      if (tallies.points.at(run.points[i].strong_id).split.finished == 0)
+        tallies.points.erase(run.points[i].strong_id);
       tallies.points.try_emplace(successor->strong_id, *successor);
       take(successor->strong_id, count.of_successor);
       successors.push_back(*successor);
     }
-    if (!count.failure.empty())
-      sum.failures.push_back(fmt::format("the point {:.16}: {}", run.points[i].strong_id, count.failure));
   }
   if (!successors.empty()) tallies.add_points(successors);
   return sum;
@@ -335,9 +322,9 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   for (size_t i = 0; i < logged.size(); ++i)
     results.tallies.points.at(run.points[i].strong_id).tally += logged[i];
   const double led = counts.progress.led_seconds.value_or(seconds);
-  const std::optional<RangeProgress> unlogged =
+  const UnloggedTotals unlogged =
       count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
-  const SplitProgress split = add_estimates(run, counts.progress, led, is_final, results.tallies);
+  const UnloggedTotals split = add_estimates(run, counts.progress, led, is_final, results.tallies);
   for (const PlannedRun::Point& point : run.points) {
     if (!point.successor)
       results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);
@@ -380,8 +367,7 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   report["client_ns_per_defect"].erase("reference");
   report["reference_sample"].erase("cpu_seconds");
   report_moves(run, streams, report);
-  if (!split.tallies.empty()) report_splitting(split, report);
-  if (unlogged) report_unlogged(*unlogged, report);
+  report_unlogged(unlogged, split, report);
   for (size_t i = 0; i < run.points.size(); ++i) {
     if (run.points[i].kept_failed_shots != 0)
       report["failed_shots"][run.points[i].strong_id] = unlogged_count(counts.progress, i).failed_shots;

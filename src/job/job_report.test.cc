@@ -4,7 +4,7 @@
 
 #include "catalog/record.h"
 #include "job/job_client.h"
-#include "job/range_lease.h"
+#include "sweep/leases/range_lease.h"
 
 namespace seamgrid {
 namespace {

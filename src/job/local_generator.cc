@@ -5,9 +5,9 @@
 #include "job/files/run_devices.h"
 #include "job/generator.h"
 #include "job/lead/policy.h"
-#include "job/range_workers.h"
 #include "job/streams/run_share.h"
 #include "job/streams/streams_cpu.h"
+#include "sweep/leases/lease_workers.h"
 #include "system/asio_loop.h"
 #include "system/directory.h"
 #include "system/os_threads.h"
@@ -44,7 +44,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
         client_(cluster_, {.saves_when_dropped = false,
                            .as_node = self_,
                            .most_loops = std::max<size_t>(setup.cores / 2, 1)}),
-        ranges_(setup.cores) {}
+        ranges_({.threads = setup.cores}) {}
 
   [[noreturn]] void run() {
     std::thread([this] { lead_loop_.run(); }).detach();
@@ -62,7 +62,9 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   }
 
   std::vector<RangeResult> take_results() override { return ranges_.take_results(); }
-  void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override { ranges_.keep_only(runs); }
+  void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override {
+    ranges_.keep_only([&](RunTag run) { return runs.contains(run); });
+  }
   std::map<std::string, double> limit_gaps(const std::map<std::string, double>& cores) override {
     return shared_threads_.gaps.cores.limit(cores);
   }
@@ -117,8 +119,12 @@ class LocalGeneratorMachine final : public GeneratorMachine {
     }
     void count(const RangeLease& lease) override {
       if (lease.point >= planned_->points.size()) return;
-      GapRoom& room = machine_.shared_threads_.gaps.room_of(planned_->points[lease.point].user);
-      machine_.ranges_.add({lease, planned_, devices_, &room});
+      const PlannedPoint& point = planned_->points[lease.point];
+      if (!point.shots) return;
+      machine_.ranges_.add({lease,
+                            {planned_, &point},
+                            {devices_, &devices_->slot(point.device)},
+                            &machine_.shared_threads_.gaps.room_of(point.user)});
     }
 
    private:
@@ -143,7 +149,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   Client client_;
   ClientAccess access_{client_};
   SharedThreads shared_threads_;
-  RangeWorkers ranges_;
+  LeaseWorkers ranges_;
   OsThreads threads_;
   const std::unique_ptr<ThreadPool> endings_ = threads_.make_pool(2);
   AsioLoop loop_;

@@ -1,13 +1,12 @@
 #pragma once
 
 #include "base/backoff.h"
+#include "sweep/leases/policy.h"
 
 namespace seamgrid {
 
 /// The times and sizes by which jobs run. journal/decisions/jobs.md has the reasons.
-struct JobPolicy {
-  using Ms = std::chrono::milliseconds;
-
+struct JobPolicy : LeasePolicy {
   /// How often a generator looks at its streams and clocks.
   static constexpr Duration kPoll = Ms(100);
 
@@ -56,8 +55,6 @@ struct JobPolicy {
 
   // Clocks.
 
-  /// Work without a rate is charged this much, at most, of a time in which it couldn't go on.
-  static constexpr Duration kLongestCharge = Ms(1000);
   /// Times that are so near each other agree.
   static constexpr Duration kClockSlack = Ms(5000);
   /// After a power loss, the wall clocks get this long to be set right.
@@ -68,27 +65,13 @@ struct JobPolicy {
 
   /// A lead that hasn't been heard for this long is taken to have gone.
   static constexpr Duration kLeadTimeout = Ms(3000);
-  /// It sums the counts this often, and deals ranges at each visit.
+  /// It sums the counts this often.
   static constexpr Duration kCountEvery = Ms(1000);
-  static constexpr Duration kVisitEvery = Ms(250);
   /// Time for every generator to hear when the clocks start.
   static constexpr Duration kHeadStart = Ms(1000);
 
-  // Ranges of shots.
+  // Users' cores.
 
-  static constexpr double kLeaseSeconds = 0.25;
-  /// Defects and rounds that a core is taken to do in a second, until a point has been timed.
-  static constexpr double kWorkPerSecond = 10e6;
-  /// Its first leases are so many times shorter, in case that is wrong.
-  static constexpr double kDistrustOfEstimate = 100;
-  /// A generator then returns what it has.
-  static constexpr double kLongestLeaseSeconds = 1;
-  /// A thread's leases cover the way to the lead and back.
-  static constexpr uint32_t kLeasesPerCore = 5;
-  /// A lease is dealt again after this, though its first result still counts.
-  static constexpr Duration kLeaseLifetime = Ms(5000);
-  /// What a user or a point has had counts half after this.
-  static constexpr Duration kShareHalfLife = Ms(2000);
   /// Of their user's limit on cores, drawing and checking get what decoding leaves, and gaps the rest, but
   /// each no less than this.
   static constexpr double kLeastShareOfCores = 0.1;
@@ -103,8 +86,5 @@ struct JobPolicy {
   /// Lag's tail breaks before the cores run out.
   static constexpr double kUsableShare = 0.8;
 };
-
-static_assert(JobPolicy::kLeasesPerCore * JobPolicy::kLeaseSeconds * 1000 <
-              JobPolicy::kLeaseLifetime / JobPolicy::Ms(1));
 
 }  // namespace seamgrid

@@ -5,7 +5,7 @@
 #include "base/parallel.h"
 #include "decode/kernel.h"
 #include "protocol/messages.h"
-#include "sweep/ranges/range_run.h"
+#include "sweep/ranges/range_decoder.h"
 #include "sweep/results/display.h"
 #include "sweep/stated_rounds.h"
 #include "sweep/uncorrectable.h"

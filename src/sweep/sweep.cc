@@ -244,7 +244,6 @@ bool run_sweep(const SweepOptions& options) {
             unlogged.start({.threads = usable_cores(),
                             .low_priority = !plans.empty(),
                             .seconds = workload.seconds,
-                            .kept_failed_shots = options.failures.per_point,
                             .is_interrupted = [&] { return options.stop_requests() > 0; }});
           },
       .store =

@@ -13,20 +13,7 @@ namespace {
 
 constexpr double kLongestUnsavedSeconds = 10;
 
-std::string progress_text(const RangeProgress& progress) {
-  return fmt::format("{}, {} left | {} shots, {} a second | {} of {} points done | wrong {}",
-                     short_time(progress.seconds),
-                     std::isinf(progress.seconds_left) ? "unknown time" : short_time(progress.seconds_left),
-                     short_count(progress.shots()), short_count(progress.shots() / progress.seconds),
-                     progress.points_done, progress.counts.size(), progress.wrong);
-}
-
-std::string progress_text(const SplitProgress& progress) {
-  const double widest = std::ranges::max(progress.tallies, {}, &SplitTally::relative_error).relative_error();
-  return fmt::format("{} | {} runs of splitting | {} of {} estimates done{}", short_time(progress.seconds),
-                     short_count(progress.runs), progress.points_done, progress.tallies.size(),
-                     std::isinf(widest) ? "" : fmt::format(" | the widest is at {:.0f}%", 100 * widest));
-}
+std::string name_of(const PlannedPoint& point) { return fmt::format("the point {:.16}", point.strong_id); }
 
 bool is_split(const PreparedEntry& prepared) { return prepared.entry.estimator == Estimator::kSplitting; }
 
@@ -158,52 +145,76 @@ UnloggedCount::UnloggedCount(const std::vector<PreparedEntry>& entries, const Op
   std::map<std::string, size_t> index_of;
   for (const PreparedEntry& prepared : entries) {
     const auto& [entry, device, shot_length, point] = prepared;
-    const std::string name = fmt::format("the point {:.16}", point.strong_id);
-    const auto [index, is_new] =
-        index_of.try_emplace(point.strong_id, is_split(prepared) ? split_points_.size() : points_.size());
-    if (is_split(prepared)) {
-      if (is_new) {
-        split_points_.push_back(
-            {name, shots_of(prepared, identity), 1, tallies.points.at(point.strong_id).split});
-        split_ids_.push_back(point.strong_id);
-      }
-      double& least = split_points_[index->second].max_relative_error;
-      least = std::min(least, entry.max_relative_error);
-      continue;
-    }
+    const auto [index, is_new] = index_of.try_emplace(point.strong_id, points_.size());
+    const SweepPoint& earlier = tallies.points.at(point.strong_id);
     if (is_new) {
-      points_.push_back({.name = name,
-                         .source = shots_of(prepared, identity),
-                         .earlier = tallies.points.at(point.strong_id).tally});
-      tallies.open_runs.try_emplace(identity.tag, run);
-      tallies.open_streams.push_back({identity.tag, {entry.user, name}, point.strong_id, 0});
+      points_.push_back({.strong_id = point.strong_id,
+                         .earlier = earlier.tally,
+                         .shots = shots_of(prepared, identity),
+                         .shot_work = work_of_shot(device->model, shot_length),
+                         .kept_failed_shots = run.failures.per_point});
     }
-    points_[index->second].stop_rules.push_back(entry.stop_rules);
+    PlannedPoint& planned = points_[index->second];
+    planned.stop_rules.push_back(entry.stop_rules);
+    if (is_split(prepared)) {
+      if (is_new) planned.split.emplace(earlier.split, 1);
+      planned.split.value().go_on_until(entry.max_relative_error);
+    } else if (is_new) {
+      tallies.open_runs.try_emplace(identity.tag, run);
+      tallies.open_streams.push_back({identity.tag, {entry.user, name_of(planned)}, point.strong_id, 0});
+    }
   }
 }
 
-void UnloggedCount::start(RangeRun::Options options) {
-  if (!split_points_.empty()) split_run_.emplace(split_points_, options);
-  if (!points_.empty()) run_.emplace(points_, std::move(options));
-}
-
-double UnloggedCount::cpu_seconds() const {
-  return (run_ ? run_->progress().cpu_seconds : 0) + (split_run_ ? split_run_->progress().cpu_seconds : 0);
+void UnloggedCount::start(LocalCount::Options options) {
+  if (!points_.empty()) count_.emplace(points_, std::move(options));
 }
 
 void UnloggedCount::count() {
-  if (split_run_) {
-    const std::vector<SplitTally> splits = split_run_->progress().tallies;
-    for (size_t i = 0; i < splits.size(); ++i) recorder_.estimate(split_ids_[i], splits[i]);
+  if (!count_) return;
+  const std::vector<RangeCount> counts = count_->progress().counts;
+  for (size_t i = 0, stream = first_stream_; i < counts.size(); ++i) {
+    if (const std::optional<SplitTally>& split = counts[i].split) {
+      recorder_.estimate(points_[i].strong_id, *split);
+      continue;
+    }
+    StreamCount count{counts[i].tally};
+    for (const uint64_t shot : counts[i].failed_shots)
+      count.failed_shots.push_back(points_[i].shots.value().start_of(shot));
+    recorder_.count(recorder_.tallies().open_streams.at(stream++), count);
   }
-  if (!run_) return;
-  const std::vector<StreamCount> counts = run_->progress().counts;
-  for (size_t i = 0; i < counts.size(); ++i)
-    recorder_.count(recorder_.tallies().open_streams.at(first_stream_ + i), counts[i]);
+}
+
+std::pair<UnloggedTotals, UnloggedTotals> UnloggedCount::totals(const LocalCount::Progress& progress) const {
+  UnloggedTotals counted{.seconds = progress.seconds};
+  UnloggedTotals split = counted;
+  for (size_t i = 0; i < points_.size(); ++i) {
+    const auto& [point, count] = std::tie(points_[i], progress.counts[i]);
+    (point.split ? split : counted).add(point, count);
+    if (point.split) split.add_runs(point.split->tally(), count.split.value());
+  }
+  return {counted, split};
+}
+
+std::string UnloggedCount::progress_text(const LocalCount::Progress& progress) const {
+  const auto [counted, split] = totals(progress);
+  if (counted.points != 0) {
+    return fmt::format("{}, {} left | {} shots, {} a second | {} of {} points done | wrong {}",
+                       short_time(progress.seconds),
+                       std::isinf(progress.seconds_left) ? "unknown time" : short_time(progress.seconds_left),
+                       short_count(counted.shots), short_count(counted.shots / progress.seconds),
+                       progress.points_done, points_.size(), counted.effort.wrong);
+  }
+  double widest = 0;
+  for (const RangeCount& count : progress.counts)
+    widest = std::max(widest, count.split.value().relative_error());
+  return fmt::format("{} | {} runs of splitting | {} of {} estimates done{}", short_time(progress.seconds),
+                     short_count(split.split_runs), progress.points_done, points_.size(),
+                     std::isinf(widest) ? "" : fmt::format(" | the widest is at {:.0f}%", 100 * widest));
 }
 
 size_t UnloggedCount::finish(StatusLine& status) {
-  if (!run_ && !split_run_) return 0;
+  if (!count_) return 0;
   std::string failure;
   const auto save = [&] {
     try {
@@ -215,50 +226,63 @@ size_t UnloggedCount::finish(StatusLine& status) {
         log_warning("the results can't be saved for now: {}", error.what());
     }
   };
-  const auto wait_for = [&](auto& run) {
-    for (double next_save = 0; run && !run->wait(std::chrono::seconds(1));) {
-      const auto progress = run->progress();
-      status.show(progress_text(progress));
-      if (progress.seconds < next_save) continue;
-      next_save = progress.seconds + std::min(progress.seconds / 60, kLongestUnsavedSeconds - 1);
-      save();
-    }
-  };
-  wait_for(run_);
-  wait_for(split_run_);
+  for (double next_save = 0; !count_->wait(std::chrono::seconds(1));) {
+    const LocalCount::Progress progress = count_->progress();
+    status.show(progress_text(progress));
+    if (progress.seconds < next_save) continue;
+    next_save = progress.seconds + std::min(progress.seconds / 60, kLongestUnsavedSeconds - 1);
+    save();
+  }
   save();
-  return failure.empty() ? points_.size() : 0;
+  return failure.empty() ? totals(count_->progress()).first.points : 0;
 }
 
 void UnloggedCount::report(bool interrupted, nlohmann::ordered_json& report) const {
-  if (run_) report_unlogged(run_->progress(), report);
-  if (split_run_) report_splitting(split_run_->progress(), report);
-  if (interrupted && (run_ || split_run_)) report["interrupted"] = true;
+  if (!count_) return;
+  const auto [counted, split] = totals(count_->progress());
+  report_unlogged(counted, split, report);
+  if (interrupted) report["interrupted"] = true;
 }
 
-void report_splitting(const SplitProgress& outcome, nlohmann::ordered_json& report) {
-  report["splitting"] = {{"points", outcome.tallies.size()},
-                         {"seconds", outcome.seconds},
-                         {"runs", outcome.runs},
-                         {"decoded", outcome.decoded},
-                         {"cpu_seconds", outcome.cpu_seconds}};
-  for (const std::string& failure : outcome.failures) report.at("failures").push_back(failure);
+void UnloggedTotals::add(const PlannedPoint& point, const RangeCount& count) {
+  ++points;
+  shots += count.tally.shots;
+  effort += count.effort;
+  if (!count.failure.empty()) failures.push_back(name_of(point) + ": " + count.failure);
 }
 
-void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report) {
-  const double seconds = std::max(outcome.seconds, 1e-6);
-  report["unlogged"] = {{"points", outcome.counts.size()},
-                        {"seconds", outcome.seconds},
-                        {"shots", outcome.shots()},
-                        {"shots_per_s", outcome.shots() / seconds},
-                        {"rounds", outcome.rounds},
-                        {"defects", outcome.defects},
-                        {"wrong", outcome.wrong},
-                        {"cpu_seconds", outcome.cpu_seconds},
-                        {"reference_rounds", outcome.compared_with_reference},
-                        {"reference_cpu_seconds", outcome.reference_cpu_seconds}};
-  report["wrong"] = report.at("wrong").get<Round>() + outcome.wrong;
-  for (const std::string& failure : outcome.failures) report.at("failures").push_back(failure);
+void UnloggedTotals::add_runs(const SplitTally& earlier, const SplitTally& now) {
+  split_runs += now.finished - earlier.finished;
+  split_decoded += now.decoded - earlier.decoded;
+  effort.cpu_seconds += now.seconds - earlier.seconds;
+}
+
+void report_unlogged(const UnloggedTotals& counted, const UnloggedTotals& split,
+                     nlohmann::ordered_json& report) {
+  const RangeEffort& effort = counted.effort;
+  if (counted.points != 0) {
+    report["unlogged"] = {{"points", counted.points},
+                          {"seconds", counted.seconds},
+                          {"shots", counted.shots},
+                          {"shots_per_s", counted.shots / std::max(counted.seconds, 1e-6)},
+                          {"rounds", effort.rounds},
+                          {"defects", effort.defects},
+                          {"wrong", effort.wrong},
+                          {"cpu_seconds", effort.cpu_seconds},
+                          {"reference_rounds", effort.compared_with_reference},
+                          {"reference_cpu_seconds", effort.reference_cpu_seconds}};
+    report["wrong"] = report.at("wrong").get<Round>() + effort.wrong;
+  }
+  if (split.points != 0) {
+    report["splitting"] = {{"points", split.points},
+                           {"seconds", split.seconds},
+                           {"runs", split.split_runs},
+                           {"decoded", split.split_decoded},
+                           {"cpu_seconds", split.effort.cpu_seconds}};
+  }
+  for (const UnloggedTotals* const totals : {&counted, &split}) {
+    for (const std::string& failure : totals->failures) report.at("failures").push_back(failure);
+  }
 }
 
 }  // namespace seamgrid

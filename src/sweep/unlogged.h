@@ -1,13 +1,11 @@
 #pragma once
 
-// A sweep's points that need no cluster: choosing them, and recording and reporting what `RangeRun` counts
-// and `SplitRun` estimates.
+// A sweep's points that need no cluster: choosing them, and recording and reporting what `LocalCount` finds.
 
+#include "sweep/leases/local_count.h"
 #include "sweep/plan.h"
-#include "sweep/ranges/range_run.h"
 #include "sweep/results/recorder.h"
 #include "sweep/results/status_line.h"
-#include "sweep/splitting/split_run.h"
 
 namespace seamgrid {
 
@@ -39,10 +37,24 @@ void deal_unlogged_shots(const std::vector<std::string>& points, const RunIdenti
 std::string describe(const Workload& workload, const EntriesByPath& entries,
                      std::string_view where = "in this process");
 
-/// Adds the key `unlogged` to a run's report, and what went wrong to its `wrong` and `failures`.
-void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report);
-/// The same for the key `splitting`.
-void report_splitting(const SplitProgress& outcome, nlohmann::ordered_json& report);
+/// Of one run's points that are counted, or of those that are split.
+struct UnloggedTotals {
+  double seconds = 0;
+  size_t points = 0;
+  uint64_t shots = 0;
+  RangeEffort effort;
+  uint64_t split_runs = 0;
+  uint64_t split_decoded = 0;
+  std::vector<std::string> failures;  ///< Of the points that could not go on.
+
+  void add(const PlannedPoint& point, const RangeCount& count);
+  void add_runs(const SplitTally& earlier, const SplitTally& now);
+};
+
+/// Adds the keys `unlogged` and `splitting` to a run's report if it has such points, and what went wrong to
+/// its `wrong` and `failures`.
+void report_unlogged(const UnloggedTotals& counted, const UnloggedTotals& split,
+                     nlohmann::ordered_json& report);
 
 /// A run's unlogged points, of which there may be none. For one thread at a time.
 class UnloggedCount {
@@ -51,9 +63,9 @@ class UnloggedCount {
   /// no cluster, at the end of `open_streams`.
   UnloggedCount(const std::vector<PreparedEntry>& entries, const OpenRun& run, Recorder& recorder);
 
-  void start(RangeRun::Options options);
+  void start(LocalCount::Options options);
   /// Once it has started, any thread may ask.
-  double cpu_seconds() const;
+  double cpu_seconds() const { return count_ ? count_->cpu_seconds() : 0; }
   /// Gives the recorder what has been counted so far.
   void count();
   /// Waits for the end, showing the progress and saving the tallies. Returns how many open streams may now be
@@ -63,13 +75,14 @@ class UnloggedCount {
   void report(bool interrupted, nlohmann::ordered_json& report) const;
 
  private:
+  /// Of the points that are counted, and of those that are split.
+  std::pair<UnloggedTotals, UnloggedTotals> totals(const LocalCount::Progress& progress) const;
+  std::string progress_text(const LocalCount::Progress& progress) const;
+
   Recorder& recorder_;
   const size_t first_stream_;  ///< In the tallies' `open_streams`.
-  std::vector<UnloggedPoint> points_;
-  std::optional<RangeRun> run_;
-  std::vector<SplitPoint> split_points_;
-  std::vector<std::string> split_ids_;  ///< Their `strong_id`s.
-  std::optional<SplitRun> split_run_;
+  std::vector<PlannedPoint> points_;
+  std::optional<LocalCount> count_;
 };
 
 }  // namespace seamgrid

@@ -95,10 +95,4 @@ void RunDevices::load(const std::set<uint32_t>& wanted, const JobPlan& plan, con
   }
 }
 
-const KernelModel& RunDevices::tables(uint32_t device) const {
-  const Slot& slot = slots_.at(device);
-  std::call_once(slot.built, [&] { slot.tables.emplace(slot.device->model); });
-  return *slot.tables;
-}
-
 }  // namespace seamgrid

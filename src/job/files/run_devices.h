@@ -2,6 +2,7 @@
 
 #include "job/files/job_files.h"
 #include "job/job_plan.h"
+#include "sweep/leases/lease_workers.h"
 
 namespace seamgrid {
 
@@ -18,18 +19,11 @@ class RunDevices {
   const std::shared_ptr<const SimulatedDevice>& operator[](uint32_t device) const {
     return slots_.at(device).device;
   }
-  /// The first call builds them.
-  const KernelModel& tables(uint32_t device) const;
+  const DeviceTables& slot(uint32_t device) const { return slots_.at(device); }
 
  private:
-  struct Slot {
-    std::shared_ptr<const SimulatedDevice> device;
-    mutable std::once_flag built;
-    mutable std::optional<KernelModel> tables;
-  };
-
   SharedTables shared_;
-  std::vector<Slot> slots_;
+  std::vector<DeviceTables> slots_;
 };
 
 }  // namespace seamgrid

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "catalog/record.h"
-#include "job/range_lease.h"
+#include "sweep/leases/range_lease.h"
 
 namespace seamgrid {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "job/job_report.h"
 #include "job/lead/messages.h"
-#include "job/lead/range_dealer.h"
+#include "sweep/leases/range_dealer.h"
 
 namespace seamgrid {
 

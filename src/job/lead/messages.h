@@ -4,8 +4,8 @@
 
 #include "job/job_plan.h"
 #include "job/progress_news.h"
-#include "job/range_lease.h"
 #include "protocol/job_news.h"
+#include "sweep/leases/range_lease.h"
 
 namespace seamgrid {
 

@@ -1,9 +1,9 @@
 #include "sweep/ranges/failure_search.h"
 
 #include <cmath>
+#include <mutex>
 
 #include "base/parallel.h"
-#include "sweep/ranges/range_run.h"
 
 namespace seamgrid {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.h"
 #include "sweep/ranges/narrowing.h"
 #include "sweep/results/point.h"
 
@@ -51,15 +52,8 @@ std::optional<uint64_t> PrefixCount::errors_left() const {
   return left;
 }
 
-void PrefixCount::add(RangeOutcome outcome) {
-  if (is_done()) return;
-  const uint64_t first = outcome.range.first;
-  waiting_.emplace(first, std::move(outcome));
-  while (!is_done() && waiting_.contains(count_.shots)) count_range(waiting_.extract(count_.shots).mapped());
-  if (is_done()) waiting_.clear();
-}
-
-void PrefixCount::count_range(const RangeOutcome& outcome) {
+void PrefixCount::add(const RangeOutcome& outcome) {
+  SG_CHECK(outcome.range.first == count_.shots);
   const Model& model = source_.device->model;
   const size_t words = observable_words(model);
   for (size_t i = 0; i < outcome.failed.size() && outcome.failed[i] < end(); ++i) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "sweep/ranges/range_decoder.h"
 #include "sweep/run/stream_count.h"
 #include "sweep/workload.h"
@@ -9,7 +7,7 @@
 namespace seamgrid {
 
 /// Counts a point's shots from 0 up to the very shot that meets its stop rules. So the count is the same
-/// however the shots are cut into ranges, and in whatever order those end.
+/// however the shots are cut into ranges.
 class PrefixCount {
  public:
   /// The point goes on while any of `rules` is unmet, counting its `earlier` runs. The first
@@ -28,16 +26,13 @@ class PrefixCount {
   double worth() const;
   const StreamCount& count() const { return count_; }
 
-  /// Ranges may come in any order, and must not overlap.
-  void add(RangeOutcome outcome);
+  /// Of a range that starts where the count ends.
+  void add(const RangeOutcome& outcome);
   /// Of the next shots, which were counted elsewhere. They must not pass `end` or `errors_left`.
   void add_counted(const Tally& tally) { count_ += tally; }
-  void add_seconds(double seconds) { count_.seconds += seconds; }
 
  private:
-  /// Of a range that starts where the count ends.
-  void count_range(const RangeOutcome& outcome);
-  /// Of that range's shots that were counted.
+  /// Of a range's shots that were counted.
   void count_rivals(const RangeOutcome& outcome, uint64_t kept, uint64_t discards);
 
   ShotSource source_;
@@ -45,7 +40,6 @@ class PrefixCount {
   size_t kept_failed_shots_;
   uint64_t earlier_errors_;
   StreamCount count_;
-  std::map<uint64_t, RangeOutcome> waiting_;  ///< By first shot. Invariant: all are above `count_.shots`.
 };
 
 }  // namespace seamgrid

@@ -9,6 +9,10 @@
 
 namespace seamgrid {
 
+double work_of_shot(const Model& model, Round shot_length) {
+  return static_cast<double>(shot_length) * (1 + expected_defects(model.kind(shot_length / 2, shot_length)));
+}
+
 RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
     : source_(source),
       decoder_(tables, source.rule),

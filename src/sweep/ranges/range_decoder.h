@@ -25,6 +25,11 @@ struct ShotSource {
   Position start_of(uint64_t shot) const { return {shot * shot_length - sealed_off, shot, 0}; }
 };
 
+/// The work that a shot is expected to take, in defects and rounds.
+double work_of_shot(const Model& model, Round shot_length);
+/// A thread holds one shot's defects and edges, at 4 bytes each.
+constexpr double kMostShotWork = 4e6;
+
 struct ShotRange {
   uint64_t first = 0;
   uint64_t shots = 0;

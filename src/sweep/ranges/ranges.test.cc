@@ -5,7 +5,7 @@
 
 #include "decode/reference.h"
 #include "model/fixtures.testing.h"
-#include "sweep/ranges/range_run.h"
+#include "sweep/leases/local_count.h"
 
 namespace seamgrid {
 namespace {
@@ -47,10 +47,11 @@ std::vector<uint64_t> failed_shots(const ShotSource& source, uint64_t shots) {
   return failed;
 }
 
-RangeProgress run_to_end(const std::vector<UnloggedPoint>& points, RangeRun::Options options) {
-  RangeRun run(points, std::move(options));
-  EXPECT_TRUE(run.wait(kLong));
-  return run.progress();
+PlannedPoint point_of(const ShotSource& source, StopRules rules = {}) {
+  return {.stop_rules = {rules},
+          .shots = source,
+          .shot_work = work_of_shot(source.device->model, source.shot_length),
+          .kept_failed_shots = 3};
 }
 
 TEST(RangeDecoder, FindsTheShotsThatTheReferenceFails) {
@@ -88,7 +89,7 @@ TEST(RangeDecoder, TheComparisonSeesAWrongVerdictAndAnotherModelsEdges) {
   EXPECT_GT(disagreements, 0);
 }
 
-TEST(PrefixCount, StopsAtTheSameShotHoweverRangesAreCutAndOrdered) {
+TEST(PrefixCount, StopsAtTheSameShotHoweverRangesAreCut) {
   const ShotSource source = noisy_code(9);
   const std::vector<uint64_t> failed{2, 3, 10, 40, 41, 77, 90};
   const std::vector<std::tuple<std::vector<StopRules>, uint64_t, uint64_t>> cases{
@@ -106,10 +107,11 @@ TEST(PrefixCount, StopsAtTheSameShotHoweverRangesAreCutAndOrdered) {
       std::ranges::copy_if(std::array{5, 41, 60}, std::back_inserter(outcome.discarded), is_in);
       outcome.mistakes.assign(outcome.failed.size(), 1);
     }
-    std::ranges::shuffle(ranges, random);
     const auto& [rules, shots, errors] = cases[trial % cases.size()];
     PrefixCount prefix(source, rules, {.shots = 5, .errors = 1}, 2);
-    for (const RangeOutcome& outcome : ranges) prefix.add(outcome);
+    for (const RangeOutcome& outcome : ranges) {
+      if (!prefix.is_done()) prefix.add(outcome);
+    }
     ASSERT_TRUE(prefix.is_done());
     ASSERT_EQ(prefix.count().shots, shots);
     ASSERT_EQ(prefix.count().errors, errors);
@@ -129,33 +131,50 @@ TEST(RangeDecoder, GivesUpAComparisonWhenAskedAndCountsNothingOfIt) {
   EXPECT_TRUE(dropped.agrees);
 }
 
-TEST(RangeRun, CountsTheSameOnAnyNumberOfThreads) {
+TEST(LocalCount, CountsTheSameOnAnyNumberOfThreads) {
   const ShotSource source = noisy_code(9);
   const std::vector<uint64_t> failed = failed_shots(source, 3000);
   ASSERT_GT(failed.size(), 100);
   for (const size_t threads : {1, 5}) {
-    const RangeProgress end =
-        run_to_end({{"a", source, {{.max_shots = 3000}}}, {"b", source, {{.max_errors = 100}}}},
-                   {.threads = threads, .kept_failed_shots = 3});
-    EXPECT_EQ(end.counts[0].shots, 3000);
-    EXPECT_EQ(end.counts[0].errors, failed.size());
-    EXPECT_EQ(end.counts[1].shots, failed[99] + 1);
-    EXPECT_EQ(end.counts[1].errors, 100);
-    EXPECT_EQ(end.counts[1].failed_shots.back(), source.start_of(failed[2]));
+    LocalCount count({point_of(source, {.max_shots = 3000}), point_of(source, {.max_errors = 100})},
+                     {.threads = threads});
+    ASSERT_TRUE(count.wait(kLong));
+    const LocalCount::Progress end = count.progress();
+    EXPECT_EQ(end.counts[0].tally.shots, 3000);
+    EXPECT_EQ(end.counts[0].tally.errors, failed.size());
+    EXPECT_EQ(end.counts[1].tally.shots, failed[99] + 1);
+    EXPECT_EQ(end.counts[1].tally.errors, 100);
+    EXPECT_EQ(end.counts[1].failed_shots, std::vector(failed.begin(), failed.begin() + 3));
     EXPECT_EQ(end.points_done, 2);
-    EXPECT_EQ(end.wrong, 0);
-    EXPECT_GT(end.compared_with_reference, 0);
+    RangeEffort effort = end.counts[0].effort;
+    effort += end.counts[1].effort;
+    EXPECT_EQ(effort.wrong, 0);
+    EXPECT_GT(effort.compared_with_reference, 0);
   }
 }
 
-TEST(RangeRun, PointsWithoutRulesShareTheWorkUntilInterrupted) {
+TEST(LocalCount, ManyShortPointsLeaveNoPlaceTakenByTheirDroppedLeases) {
   const ShotSource source = noisy_code(9);
-  std::atomic<int> ranges = 0;
-  const RangeProgress end = run_to_end({{"a", source, {{}}}, {"b", source, {{}}}},
-                                       {.is_interrupted = [&] { return ++ranges > 16; }});
-  EXPECT_GT(end.counts[0].shots, 0);
-  EXPECT_GT(end.counts[1].shots, 0);
-  EXPECT_EQ(end.shots() * source.shot_length, end.rounds);
+  const uint64_t first_failed = failed_shots(source, 500).at(0);
+  LocalCount count(std::vector(300, point_of(source, {.max_errors = 1})), {.threads = 3});
+  ASSERT_TRUE(count.wait(kLong));
+  for (const RangeCount& each : count.progress().counts) EXPECT_EQ(each.tally.shots, first_failed + 1);
+}
+
+TEST(LocalCount, PointsWithoutRulesShareTheWorkUntilInterrupted) {
+  const ShotSource source = noisy_code(9);
+  std::atomic<bool> is_interrupted = false;
+  LocalCount count({point_of(source), point_of(source)},
+                   {.is_interrupted = [&] { return is_interrupted.load(); }});
+  const auto has_none = [](const RangeCount& each) { return each.tally.shots == 0; };
+  const Time limit = Clock::now() + kLong;
+  while (std::ranges::any_of(count.progress().counts, has_none))
+    ASSERT_TRUE(!count.wait(std::chrono::milliseconds(1)) && Clock::now() < limit);
+  is_interrupted = true;
+  ASSERT_TRUE(count.wait(kLong));
+  const LocalCount::Progress end = count.progress();
+  for (const RangeCount& each : end.counts)
+    EXPECT_EQ(each.tally.shots * source.shot_length, each.effort.rounds);
   EXPECT_EQ(end.points_done, 0);
 }
 

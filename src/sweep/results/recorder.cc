@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "sweep/ranges/failure_search.h"
-#include "sweep/ranges/range_run.h"
+#include "sweep/ranges/range_decoder.h"
 
 namespace seamgrid {
 namespace {

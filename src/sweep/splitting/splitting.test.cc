@@ -5,9 +5,9 @@
 
 #include "base/error.h"
 #include "model/fixtures.testing.h"
+#include "sweep/leases/local_count.h"
 #include "sweep/results/error_rate.h"
 #include "sweep/splitting/policy.h"
-#include "sweep/splitting/split_run.h"
 #include "sweep/splitting/splitter.h"
 
 namespace seamgrid {
@@ -65,10 +65,14 @@ double exact_rate(int distance, double chance, Rule rule = kDefaultRule) {
   return exact_rate(repetition_code(distance, chance), rule);
 }
 
-SplitProgress split(const SplitPoint& point, size_t threads = 2) {
-  SplitRun run({point}, {.threads = threads});
-  EXPECT_TRUE(run.wait(kHang));
-  return run.progress();
+PlannedPoint point_of(const ShotSource& source, double max_relative_error, const SplitTally& earlier = {}) {
+  return {.shots = source, .split = SplitPrefix(earlier, max_relative_error)};
+}
+
+RangeCount split(const PlannedPoint& point, size_t threads = 2) {
+  LocalCount count({point}, {.threads = threads});
+  EXPECT_TRUE(count.wait(kHang));
+  return count.progress().counts.at(0);
 }
 
 void expect_near(const SplitTally& tally, double truth) {
@@ -78,11 +82,13 @@ void expect_near(const SplitTally& tally, double truth) {
 
 /// The thread sanitizer has the time for this, where it lacks that for a whole estimate.
 void expect_a_few_runs_at_once(const ShotSource& source) {
-  SplitRun run({{"", source, 0.05}}, {.threads = 2});
+  LocalCount count({point_of(source, 0.05)}, {.threads = 2});
+  const auto so_far = [&] { return count.progress().counts.at(0); };
   const Time limit = Clock::now() + kHang;
-  while (!run.wait(std::chrono::milliseconds(1)) && run.progress().runs < 4) ASSERT_LT(Clock::now(), limit);
-  EXPECT_GE(run.progress().runs, 4);
-  EXPECT_THAT(run.progress().failures, testing::IsEmpty());
+  while (!count.wait(std::chrono::milliseconds(1)) && so_far().split->finished < 4)
+    ASSERT_LT(Clock::now(), limit);
+  EXPECT_GE(so_far().split->finished, 4);
+  EXPECT_EQ(so_far().failure, "");
 }
 
 using SplittingByRule = testing::TestWithParam<Rule>;
@@ -90,7 +96,7 @@ using SplittingByRule = testing::TestWithParam<Rule>;
 TEST_P(SplittingByRule, GivesTheExactSumOfARepetitionCode) {
   const double truth = exact_rate(7, 7e-5, GetParam());
   ASSERT_LT(truth, 1e-14);
-  expect_near(split({"", source_of(repetition_code(7, 7e-5), GetParam()), 0.05}).tallies[0], truth);
+  expect_near(split(point_of(source_of(repetition_code(7, 7e-5), GetParam()), 0.05)).split.value(), truth);
 }
 
 TEST_P(SplittingByRule, ThreadsShareThePlan) {
@@ -102,12 +108,12 @@ INSTANTIATE_TEST_SUITE_P(, SplittingByRule, testing::ValuesIn(kRules),
 
 TEST(Splitting, FindsAFatalFaultThatIsScarceWhenHot) {
   const std::string dem = repetition_code(9, 7e-4) + "error(1e-13) L0\n";
-  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(9, 7e-4) + 1e-13);
+  expect_near(split(point_of(source_of(dem), 0.05)).split.value(), exact_rate(9, 7e-4) + 1e-13);
 }
 
 TEST(Splitting, FindsAShortCodeWhoseFailuresAreScarceWhenHot) {
   const std::string dem = repetition_code(9, 7e-4) + repetition_code(3, 2e-7, 10, 1);
-  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(9, 7e-4) + exact_rate(3, 2e-7));
+  expect_near(split(point_of(source_of(dem), 0.05)).split.value(), exact_rate(9, 7e-4) + exact_rate(3, 2e-7));
 }
 
 using SplittingRareFaults = testing::TestWithParam<const char*>;
@@ -116,7 +122,7 @@ TEST_P(SplittingRareFaults, FindsThoseThatFailOnlyWithOthers) {
   const std::string code = repetition_code(11, 1e-3);
   const double truth = exact_rate(code + GetParam());
   ASSERT_GT(truth, 10 * exact_rate(code));
-  expect_near(split({"", source_of(code + GetParam()), 0.1}).tallies[0], truth);
+  expect_near(split(point_of(source_of(code + GetParam()), 0.1)).split.value(), truth);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -128,7 +134,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(Splitting, FindsFailuresThatTakeMoreRareFaultsThanArePinned) {
   const std::string dem = repetition_code(9, 1e-5) + "error(0.02) D0 D1\n";
-  expect_near(split({"", source_of(dem), 0.05}).tallies[0], exact_rate(dem));
+  expect_near(split(point_of(source_of(dem), 0.05)).split.value(), exact_rate(dem));
 }
 
 TEST(Splitting, HarmlessFaultsThatSaturateDontEndTheWarmingOfOthers) {
@@ -157,7 +163,7 @@ ShotSource long_and_short_code() {
 TEST(Splitting, ThreadsShareThePlanOfWeakSpots) { expect_a_few_runs_at_once(long_and_short_code()); }
 
 TEST(Splitting, FindsAShortQuietCodeBesideALongNoisyOne) {
-  expect_near(split({"", long_and_short_code(), 0.05}).tallies[0],
+  expect_near(split(point_of(long_and_short_code(), 0.05)).split.value(),
               exact_rate(15, 4e-3) + exact_rate(9, 3e-4));
 }
 
@@ -181,8 +187,9 @@ TEST(Splitting, MostRunsMeetAWayWithOneFaultFewerThatMakesHalfTheRate) {
 
 TEST(Splitting, RefusesNoiseSoLowThatOneFaultFewerCouldHide) {
   EXPECT_THAT(
-      split({"", source_of(surface_code_dem({.distance = 9, .p_bulk = 1e-9, .p_seam = 1e-9})), 0.1}).failures,
-      testing::ElementsAre(testing::HasSubstr("could miss a few sets")));
+      split(point_of(source_of(surface_code_dem({.distance = 9, .p_bulk = 1e-9, .p_seam = 1e-9})), 0.1))
+          .failure,
+      testing::HasSubstr("could miss a few sets"));
 }
 
 TEST(Splitting, RefusesTooManyKindsOfRareFault) {
@@ -190,15 +197,16 @@ TEST(Splitting, RefusesTooManyKindsOfRareFault) {
   for (const int i : {6, 9}) {
     dem += fmt::format("error(1e-{0}) D{0}\nerror(1e-{0}) D1 ^ D{0}\nerror(1e-{0}) D1 ^ D2 ^ D{0}\n", i);
   }
-  EXPECT_THAT(split({"", source_of(dem + "error(0.01) D4 L0\n"), 0.1}).failures,
-              testing::ElementsAre(testing::HasSubstr("too many to split")));
+  EXPECT_THAT(split(point_of(source_of(dem + "error(0.01) D4 L0\n"), 0.1)).failure,
+              testing::HasSubstr("too many to split"));
 }
 
 TEST(Splitting, RefusesAChanceThatIsRoundedAwayWhereItCouldMatter) {
   const std::string tiny = "error(1e-21) L0\n";
-  EXPECT_THAT(split({"", source_of(repetition_code(7, 1e-6) + tiny), 0.1}).failures,
-              testing::ElementsAre(testing::HasSubstr("too small to be drawn")));
-  expect_near(split({"", source_of(repetition_code(3, 1e-4) + tiny), 0.1}).tallies[0], exact_rate(3, 1e-4));
+  EXPECT_THAT(split(point_of(source_of(repetition_code(7, 1e-6) + tiny), 0.1)).failure,
+              testing::HasSubstr("too small to be drawn"));
+  expect_near(split(point_of(source_of(repetition_code(3, 1e-4) + tiny), 0.1)).split.value(),
+              exact_rate(3, 1e-4));
 }
 
 TEST(Splitting, RunsThatAgreeExactlyStillGiveAnInterval) {
@@ -253,19 +261,19 @@ TEST(Splitting, EvenTwoShotsHaveNoBiasWhereFaultsOftenMendThem) {
 
 TEST(Splitting, IsTheSameOnAnyThreadsAndAfterAStop) {
   const ShotSource source = source_of(surface_code_dem({.distance = 3, .p_bulk = 1e-4}));
-  const SplitTally alone = split({"", source, 0.02}, 1).tallies[0];
-  const SplitTally part = split({"", source, 0.25}).tallies[0];
+  const SplitTally alone = split(point_of(source, 0.02), 1).split.value();
+  const SplitTally part = split(point_of(source, 0.25)).split.value();
   ASSERT_LT(part.runs, alone.runs);
   for (const SplitTally& earlier : {SplitTally(), part, alone}) {
-    const SplitTally other = split({"", source, 0.02, earlier}, 5).tallies[0];
+    const SplitTally other = split(point_of(source, 0.02, earlier), 5).split.value();
     EXPECT_EQ(std::tie(other.runs, other.sum, other.norm), std::tie(alone.runs, alone.sum, alone.norm));
   }
 }
 
 TEST(Splitting, SaysSoIfNoNoiseMakesAShotFail) {
-  const SplitProgress progress = split({"it", source_of("error(0.01) D0 L0\n"), 0.1});
-  EXPECT_THAT(progress.failures, testing::ElementsAre(testing::HasSubstr("it: no shots fail")));
-  EXPECT_EQ(split_rate(progress.tallies[0], 1, 1).flag, ErrorRate::Flag::kTooFewRuns);
+  const RangeCount progress = split(point_of(source_of("error(0.01) D0 L0\n"), 0.1));
+  EXPECT_THAT(progress.failure, testing::HasSubstr("no shots fail"));
+  EXPECT_EQ(split_rate(progress.split.value(), 1, 1).flag, ErrorRate::Flag::kTooFewRuns);
 }
 
 TEST(Splitting, TrialsNeverCountAndWideOnesAreDoneAgainLarger) {

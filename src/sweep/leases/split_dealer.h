@@ -1,8 +1,8 @@
 #pragma once
 
-#include "job/job_plan.h"
-#include "job/lead/taker.h"
-#include "job/range_lease.h"
+#include "sweep/leases/planned_point.h"
+#include "sweep/leases/range_lease.h"
+#include "sweep/leases/taker.h"
 
 namespace seamgrid {
 
@@ -15,7 +15,7 @@ class SplitDealer {
   /// hidden, and earlier generators go on with the estimate that is shown. One that has been shown stays so.
   void expect_earlier_lead(bool may_prevail);
   /// It takes only the points that are split.
-  void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
+  void add_run(RunTag run, const std::vector<PlannedPoint>& points);
   void remove_run(RunTag run);
 
   bool is_done(RunTag run) const;
@@ -43,7 +43,7 @@ class SplitDealer {
   struct Point {
     SplitPrefix prefix;
     std::string user;
-    std::optional<SplitTally> outdated;  ///< Set if `prefix` is a successor's. See `PlannedRun::Point`.
+    std::optional<SplitTally> outdated;  ///< Set if `prefix` is a successor's. See `PlannedPoint`.
     std::string failure;
     /// By the run's number. Invariant after a deal: the prefix still orders each.
     std::multimap<uint64_t, Holding> held;

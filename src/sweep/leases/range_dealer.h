@@ -2,9 +2,10 @@
 
 #include <set>
 
-#include "job/job_plan.h"
-#include "job/lead/split_dealer.h"
-#include "job/range_lease.h"
+#include "sweep/leases/planned_point.h"
+#include "sweep/leases/range_lease.h"
+#include "sweep/leases/split_dealer.h"
+#include "sweep/ranges/prefix_count.h"
 
 namespace seamgrid {
 
@@ -12,7 +13,7 @@ namespace seamgrid {
 /// shots that ends at the very shot that meets the stop rules, so it depends on the seed alone.
 class LeasedPoint {
  public:
-  LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& point);
+  LeasedPoint(RunTag run, uint32_t index, const PlannedPoint& point);
 
   RangeCount count() const { return {prefix_.count(), effort_, failure_, std::nullopt, failed_shots_}; }
   bool is_done() const { return prefix_.is_done() || !failure_.empty(); }
@@ -22,7 +23,7 @@ class LeasedPoint {
 
   bool wants_lease(Time now) const;
   /// Only if it wants one.
-  RangeLease deal(Time now);
+  RangeLease deal(Time now, bool in_process = false);
   void on_result(const RangeResult& result);
   /// The run's time is over. Only leases that others' results wait for are still dealt and counted, so that a
   /// machine that has died with one takes no other's work with it.
@@ -59,12 +60,12 @@ class LeasedPoint {
                    ///< ends.
 };
 
-/// Shares the generators' free cores among the unlogged points of all running jobs: among their users by
+/// Shares free cores among the unlogged points of a sweep, or of all running jobs: among their users by
 /// weight, and among each user's points by `worth_of_more_shots`. It has no clock or socket of its own.
 class RangeDealer {
  public:
   /// It leaves out the points that have streams, and leaves those that are split to `splits`.
-  void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
+  void add_run(RunTag run, const std::vector<PlannedPoint>& points);
   void remove_run(RunTag run);
   /// By index among the run's points. Empty for an unknown run.
   std::map<uint32_t, LeasedPoint*> points_of(RunTag run);
@@ -85,7 +86,7 @@ class RangeDealer {
     double had = 0;  ///< CPU seconds that it was dealt lately.
   };
   struct Held {
-    Time since;
+    Time late_at;
     double seconds = 0;  ///< That it is expected to take.
   };
   struct Node {

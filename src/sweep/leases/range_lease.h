@@ -1,6 +1,6 @@
 #pragma once
 
-// The mail between the lead and the generators. Either may be lost, or come twice.
+// The mail between a dealer and its workers. In a job, either may be lost, or come twice.
 
 #include <optional>
 
@@ -56,7 +56,7 @@ struct RangeCount {
   std::string failure;                     ///< Why the point can't go on, or "".
   std::optional<SplitTally> split;         ///< Of a point that is split, with its earlier runs.
   std::vector<uint64_t> failed_shots;      ///< Those of its first errors, as many as are wanted.
-  std::optional<SplitTally> of_successor;  ///< See `PlannedRun::Point`. Earlier releases add only to `split`.
+  std::optional<SplitTally> of_successor;  ///< See `PlannedPoint`. Earlier releases add only to `split`.
   bool hides_successor = false;            ///< Until the result, since an earlier lead might yet drop it.
   SG_FIELDS(tally, effort, failure, split, failed_shots, of_successor, hides_successor)
 };

@@ -1,12 +1,12 @@
-#include "job/lead/range_dealer.h"
+#include "sweep/leases/range_dealer.h"
 
 #include <cmath>
 
-#include "job/policy.h"
+#include "sweep/leases/policy.h"
 
 namespace seamgrid {
 
-LeasedPoint::LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& point)
+LeasedPoint::LeasedPoint(RunTag run, uint32_t index, const PlannedPoint& point)
     : run_(run),
       index_(index),
       shot_work_(point.shot_work),
@@ -17,7 +17,7 @@ LeasedPoint::LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& po
 double LeasedPoint::seconds_per_shot() const {
   const Tally& tally = prefix_.count();
   return tally.seconds > 0 && tally.shots != 0 ? tally.seconds / static_cast<double>(tally.shots)
-                                               : shot_work_ / JobPolicy::kWorkPerSecond;
+                                               : shot_work_ / LeasePolicy::kWorkPerSecond;
 }
 
 uint64_t LeasedPoint::dealt() const {
@@ -39,15 +39,20 @@ bool LeasedPoint::wants_lease(Time now) const {
          overdue(now) != ranges_.end();
 }
 
-RangeLease LeasedPoint::deal(Time now) {
+RangeLease LeasedPoint::deal(Time now, bool in_process) {
   const auto again = overdue(now);
   const bool is_again = again != ranges_.end();
   const uint64_t first = is_again ? again->first : dealt();
   Range& range = ranges_[first];
-  const double seconds =
-      JobPolicy::kLeaseSeconds / (prefix_.count().shots == 0 ? JobPolicy::kDistrustOfEstimate : 1);
+  // Where dealing costs nothing, leases grow with the count. So all threads share even a short point, and do
+  // little past its `max_errors`.
+  const double grown = in_process ? prefix_.count().seconds / static_cast<double>(ranges_.size())
+                       : prefix_.count().shots == 0 ? 0
+                                                    : INFINITY;
+  const double seconds = std::clamp(grown, LeasePolicy::kLeaseSeconds / LeasePolicy::kDistrustOfEstimate,
+                                    LeasePolicy::kLeaseSeconds);
   if (!is_again) range.shots = std::clamp(seconds / seconds_per_shot(), 1.0, 1e12);
-  range.deal_again_at = now + JobPolicy::kLeaseLifetime;
+  range.deal_again_at = end_of_lease(now, in_process);
   return {run_,
           index_,
           first,
@@ -112,10 +117,10 @@ void LeasedPoint::adopt(const RangeCount& saved) {
   ranges_.clear();
 }
 
-void RangeDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& points) {
+void RangeDealer::add_run(RunTag run, const std::vector<PlannedPoint>& points) {
   splits_.add_run(run, points);
   for (uint32_t i = 0; i < points.size(); ++i) {
-    if (const PlannedRun::Point& point = points[i]; point.shots && !point.split)
+    if (const PlannedPoint& point = points[i]; point.shots && !point.split)
       points_.try_emplace({run, i}, Point{LeasedPoint(run, i, point), point.user});
   }
 }
@@ -134,13 +139,13 @@ std::map<uint32_t, LeasedPoint*> RangeDealer::points_of(RunTag run) {
 
 void RangeDealer::age_shares(Time now) {
   const double kept =
-      std::exp2(-to_seconds(now - std::exchange(aged_at_, now)) / to_seconds(JobPolicy::kShareHalfLife));
+      std::exp2(-to_seconds(now - std::exchange(aged_at_, now)) / to_seconds(LeasePolicy::kShareHalfLife));
   for (auto& [key, point] : points_) point.had *= kept;
   for (auto& [user, had] : had_by_user_) had *= kept;
 }
 
 void RangeDealer::give_credit(Node& node, const Taker& taker, Time now) {
-  constexpr Duration kLongestSaving = 2 * JobPolicy::kVisitEvery;
+  constexpr Duration kLongestSaving = 2 * LeasePolicy::kVisitEvery;
   const double seconds = to_seconds(now - std::exchange(node.credited_at, now));
   std::map<std::string, double> credit;
   for (const auto& [user, cores] : taker.most_cores)
@@ -152,19 +157,24 @@ std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::strin
                                           Time now) {
   std::set<std::string> counting;
   for (const auto& [key, point] : points_) {
-    if (taker.runs.contains(key.first) && !point.leased.is_done()) counting.insert(point.user);
+    if (!taker.is_in_process && taker.runs.contains(key.first) && !point.leased.is_done())
+      counting.insert(point.user);
   }
   std::vector<RangeLease> leases = splits_.deal(taker, weights, now, counting);
-  age_shares(now);
-  const uint32_t most = taker.cores * JobPolicy::kLeasesPerCore;
+  if (!taker.is_in_process) age_shares(now);
+  const uint32_t most = taker.cores * (taker.is_in_process ? LeasePolicy::kLeasesPerCoreInProcess
+                                                           : LeasePolicy::kLeasesPerCore);
   Node& node = nodes_.try_emplace(taker.node, Node{2 * taker.cores}).first->second;
   give_credit(node, taker, now);
   const auto has_credit = [&](const std::string& user) {
     return !node.credit.contains(user) || node.credit.at(user) > 0;
   };
-  const bool was_late = std::erase_if(node.held, [&](const auto& lease) {
-                          return lease.second.since + JobPolicy::kLeaseLifetime <= now;
-                        }) != 0;
+  const bool was_late =
+      std::erase_if(node.held, [&](const auto& lease) { return lease.second.late_at <= now; }) != 0;
+  // Workers drop the leases of a run that has ended, and may not answer.
+  if (taker.is_in_process)
+    std::erase_if(node.held,
+                  [&](const auto& lease) { return !taker.runs.contains(lease.first.first.first); });
   node.window = std::clamp(was_late ? node.window / 2 : node.window, 1U, most);
   if (was_late)
     return leases;  // Or it would get those very leases again, and their counts would wait for it alone.
@@ -181,12 +191,12 @@ std::vector<RangeLease> RangeDealer::deal(Taker taker, const std::map<std::strin
     });
     Point* const point = std::ranges::min(user->second, {},
                                           [](const Point* each) { return each->had / each->leased.worth(); });
-    const RangeLease& lease = leases.emplace_back(point->leased.deal(now));
+    const RangeLease& lease = leases.emplace_back(point->leased.deal(now, taker.is_in_process));
     const double seconds = static_cast<double>(lease.shots) * point->leased.seconds_per_shot();
-    node.held[{{lease.run, lease.point}, lease.first}] = {now, seconds};
+    node.held[{{lease.run, lease.point}, lease.first}] = {end_of_lease(now, taker.is_in_process), seconds};
     if (node.credit.contains(point->user)) node.credit.at(point->user) -= seconds;
     // However short it is, it takes one of the node's places.
-    const double charge = std::max(seconds, JobPolicy::kLeaseSeconds);
+    const double charge = std::max(seconds, LeasePolicy::kLeaseSeconds);
     point->had += charge;
     had_by_user_[point->user] += charge;
     if (!point->leased.wants_lease(now)) std::erase(user->second, point);

@@ -1,10 +1,10 @@
-#include "job/lead/split_dealer.h"
+#include "sweep/leases/split_dealer.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "job/policy.h"
+#include "sweep/leases/policy.h"
 #include "sweep/run/core_budget.h"
 
 namespace seamgrid {
@@ -38,7 +38,7 @@ TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsA
     std::vector<RangeCount> saved(1);
     std::vector<RangeLease> old;
     Time now;
-    for (int visit = 0; visit < 100000 && !dealer.is_done(kRun); ++visit, now += JobPolicy::kVisitEvery) {
+    for (int visit = 0; visit < 100000 && !dealer.is_done(kRun); ++visit, now += LeasePolicy::kVisitEvery) {
       LeaseTaker taker{static_cast<NodeId>(visit % (visit < 10 ? 4 : 3)), 2, {kRun}};
       for (const RangeLease& lease : dealer.deal(taker, {}, now)) {
         old.push_back(lease);
@@ -55,9 +55,9 @@ TEST(SplitDealer, GivesOneEstimateThroughLossesNewLeadsAndAMachineThatNeverEndsA
   }
 }
 
-/// Each run takes a whole core whenever its budget lets it, as in `SplitWorkers`.
+/// Each run takes a whole core whenever its budget lets it, as in `LeaseWorkers`.
 TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
-  constexpr Duration kStep = JobPolicy::kVisitEvery / 25;
+  constexpr Duration kStep = LeasePolicy::kVisitEvery / 25;
   for (const double limit : {0.5, 2.0}) {
     SplitDealer dealer = dealer_of(0);
     CoreBudget budget;
@@ -69,7 +69,7 @@ TEST(SplitDealer, KeepsAUserWithinALimitOnCores) {
         budget.set_cores(lease.split_cores.value());
         if (ran[lease.first] >= from_seconds(2)) dealer.on_result(result_of(lease));
       }
-      for (const Time visit = now + JobPolicy::kVisitEvery; now < visit; now += kStep) {
+      for (const Time visit = now + LeasePolicy::kVisitEvery; now < visit; now += kStep) {
         if (!budget.charge(0, now)) continue;
         for (const RangeLease& lease : leases) {
           ran[lease.first] += kStep;

@@ -1,8 +1,8 @@
-#include "job/lead/split_dealer.h"
+#include "sweep/leases/split_dealer.h"
 
 #include <cmath>
 
-#include "job/policy.h"
+#include "sweep/leases/policy.h"
 
 namespace seamgrid {
 namespace {
@@ -34,13 +34,13 @@ double SplitDealer::Point::load() const {
   const double seconds = prefix.tally().run_seconds;
   return seconds == 0
              ? 1
-             : std::clamp(seconds / to_seconds(2 * JobPolicy::kVisitEvery), 1 / kMostRunsPerCore, 1.0);
+             : std::clamp(seconds / to_seconds(2 * LeasePolicy::kVisitEvery), 1 / kMostRunsPerCore, 1.0);
 }
 
 std::optional<uint64_t> SplitDealer::Point::next_for(NodeId node) const {
   const uint64_t first = prefix.tally().finished;
   const auto [begin, end] = held.equal_range(first);
-  const double wait = (to_seconds(JobPolicy::kLeaseLifetime) + kPatience * prefix.tally().run_seconds) *
+  const double wait = (to_seconds(LeasePolicy::kLeaseLifetime) + kPatience * prefix.tally().run_seconds) *
                       static_cast<double>(held.count(first));
   const auto is_late = [&](const auto& each) {
     return each.second.node != node && each.second.served > wait;
@@ -62,9 +62,9 @@ void SplitDealer::show_successor(PointKey key) {
     points_.at(key).outdated = earlier.mapped().prefix.tally();
 }
 
-void SplitDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& points) {
+void SplitDealer::add_run(RunTag run, const std::vector<PlannedPoint>& points) {
   for (uint32_t i = 0; i < points.size(); ++i) {
-    const PlannedRun::Point& point = points[i];
+    const PlannedPoint& point = points[i];
     if (!point.split) continue;
     points_.try_emplace({run, i}, Point{*point.split, point.user,
                                         point.successor ? std::optional(point.outdated) : std::nullopt});
@@ -140,7 +140,7 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
   for (auto& [key, point] : points) {
     std::erase_if(point.held, [&, &key = key, &point = point](const auto& each) {
       const auto& [number, holding] = each;
-      return !point.wants(number) || now > holding.told_at + JobPolicy::kLeaseLifetime ||
+      return !point.wants(number) || now > holding.told_at + LeasePolicy::kLeaseLifetime ||
              (holding.node == taker.node && !taker.runs.contains(key.first));
     });
     Account& account = accounts[point.user];
@@ -184,7 +184,7 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
                         .point = key.second,
                         .first = number,
                         .split_size = point.prefix.tally().size,
-                        .split_cores = account.splitting,
+                        .split_cores = taker.is_in_process ? INFINITY : account.splitting,
                         .is_share = account.total() < account.limit && account.total() < given});
     }
   }

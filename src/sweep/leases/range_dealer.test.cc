@@ -1,11 +1,11 @@
-#include "job/lead/range_dealer.h"
+#include "sweep/leases/range_dealer.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "job/policy.h"
-#include "job/range_workers.h"
+#include "sweep/leases/local_count.h"
+#include "sweep/leases/policy.h"
 #include "sweep/run/fake_cluster.testing.h"
 
 namespace seamgrid {
@@ -23,7 +23,7 @@ RangeResult decoded(const RangeLease& lease) {
   Tally tally;
   while (tally.shots < lease.shots && tally.errors != lease.max_errors)
     tally.errors += fails(lease.first + tally.shots++) ? 1 : 0;
-  tally.seconds = static_cast<double>(tally.shots) * JobPolicy::kLeaseSeconds / kShotsPerLease;
+  tally.seconds = static_cast<double>(tally.shots) * LeasePolicy::kLeaseSeconds / kShotsPerLease;
   return {lease, {tally}};
 }
 
@@ -38,10 +38,10 @@ Tally expected(const std::vector<StopRules>& rules) {
   return tally;
 }
 
-PlannedRun::Point point_with(std::vector<StopRules> rules, std::string user = "ada") {
+PlannedPoint point_with(std::vector<StopRules> rules, std::string user = "ada") {
   return {.stop_rules = std::move(rules),
           .shots = ShotSource{.key = NoiseKey("")},
-          .shot_work = JobPolicy::kLeaseSeconds * JobPolicy::kWorkPerSecond / kShotsPerLease,
+          .shot_work = LeasePolicy::kLeaseSeconds * LeasePolicy::kWorkPerSecond / kShotsPerLease,
           .user = std::move(user)};
 }
 
@@ -98,7 +98,7 @@ TEST(RangeDealer, SharesCoresAmongUsersByWeightAndNotByTheirPoints) {
   dealer.add_run(kRun, {point_with({{}}, "ada"), point_with({{}}, "ada"), point_with({{}}, "ada"),
                         point_with({{}}, "grace")});
   Time now = Time() + 1h;
-  for (int visit = 0; visit < 400; ++visit, now += JobPolicy::kVisitEvery) {
+  for (int visit = 0; visit < 400; ++visit, now += LeasePolicy::kVisitEvery) {
     for (const RangeLease& lease : dealer.deal({.node = 1, .cores = 4, .runs = {kRun}}, {{"grace", 2}}, now))
       dealer.on_result(1, decoded(lease));
   }
@@ -113,7 +113,7 @@ TEST(RangeDealer, KeepsAUserWithinTheirCoresAndGivesTheRestToOthers) {
   RangeDealer dealer;
   dealer.add_run(kRun, {point_with({{}}, "ada"), point_with({{}}, "grace")});
   std::array<double, 2> cpu_seconds{};
-  for (Time now = Time() + 1h; now < Time() + 1h + 100s; now += JobPolicy::kVisitEvery) {
+  for (Time now = Time() + 1h; now < Time() + 1h + 100s; now += LeasePolicy::kVisitEvery) {
     for (const RangeLease& lease :
          dealer.deal({.node = 1, .cores = 4, .runs = {kRun}, .most_cores = {{"ada", 0.5}}}, {}, now)) {
       RangeResult result = decoded(lease);
@@ -133,7 +133,8 @@ TEST(RangeDealer, GivesFewLeasesToAMachineThatReturnsNone) {
   for (int visit = 0; visit < 10; ++visit) {
     const auto deal = [&] {
       return dealer
-          .deal({.node = 1, .cores = 8, .runs = {kRun}}, {}, Time() + 1h + visit * JobPolicy::kLeaseLifetime)
+          .deal({.node = 1, .cores = 8, .runs = {kRun}}, {},
+                Time() + 1h + visit * LeasePolicy::kLeaseLifetime)
           .size();
     };
     EXPECT_TRUE(visit == 0 || deal() == 0) << "other machines get the first chance at its overdue leases";
@@ -147,7 +148,7 @@ TEST(RangeDealer, AMachineThatReturnsLeasesUndecodedHoldsUpNoCount) {
   RangeDealer dealer;
   dealer.add_run(kRun, {point_with(rules)});
   const LeasedPoint& point = *dealer.points_of(kRun).at(0);
-  for (Time now = Time() + 1h; now < Time() + 1h + 1min; now += JobPolicy::kVisitEvery) {
+  for (Time now = Time() + 1h; now < Time() + 1h + 1min; now += LeasePolicy::kVisitEvery) {
     for (const NodeId node : {0, 1, 2}) {
       for (const RangeLease& lease : dealer.deal({node, 2, {kRun}}, {}, now))
         dealer.on_result(node, node == 0 ? RangeResult{lease} : decoded(lease));
@@ -167,7 +168,7 @@ TEST(LeasedPoint, AtTheEndOfItsTimeALostLeaseTakesNoOthersWithIt) {
   point.on_result(decoded(late));
   EXPECT_TRUE(point.awaits_leases());
   EXPECT_FALSE(point.wants_lease(now));
-  const Time later = now + JobPolicy::kLeaseLifetime;
+  const Time later = now + LeasePolicy::kLeaseLifetime;
   ASSERT_TRUE(point.wants_lease(later));
   EXPECT_EQ(point.deal(later).first, lost.first);
   point.on_result(decoded(lost));
@@ -178,15 +179,13 @@ TEST(LeasedPoint, AtTheEndOfItsTimeALostLeaseTakesNoOthersWithIt) {
 TEST(CountLease, AddsUpToWhatOneMachineCounts) {
   const StreamPlan plan = small_plan(10, std::nullopt);
   const ShotSource source{plan.device, kDefaultRule, plan.shot_length, plan.key};
-  RangeRun local({{"point", source, {{{}, 40}}}}, {});
+  LocalCount local({{.stop_rules = {{{}, 40}}, .shots = source, .shot_work = 1000}}, {});
   ASSERT_TRUE(local.wait(5min));
-  const Tally whole = local.progress().counts.at(0);
+  const Tally whole = local.progress().counts.at(0).tally;
 
   const KernelModel tables(plan.device->model);
   RangeDecoder decoder(source, tables);
-  const auto count = [&](const RangeLease& lease) {
-    return count_lease(lease, source, 1000, decoder, [](const RangeEffort&) { return true; });
-  };
+  const auto count = [&](const RangeLease& lease) { return count_lease(lease, source, 1000, decoder); };
   RangeCount sum = count({.first = 0, .shots = whole.shots / 2});
   sum.tally +=
       count({.first = whole.shots / 2, .shots = 10 * whole.shots, .max_errors = 40 - sum.tally.errors}).tally;
@@ -203,9 +202,10 @@ TEST(CountLease, ReturnsWhatItHasOnceItsTimeOrItsRunIsOver) {
   RangeDecoder decoder(source, tables);
   const RangeLease endless{.shots = uint64_t{1} << 40};
   const auto never = [](const auto&...) { return false; };
-  EXPECT_GT(count_lease(endless, source, 1000, decoder, never, never, 0.01).tally.shots, 0);
+  EXPECT_GT(count_lease(endless, source, 1000, decoder, {never, never, never, 0.01}).tally.shots, 0);
   int parts = 0;
-  EXPECT_GT(count_lease(endless, source, 1000, decoder, never, [&] { return parts++ == 2; }).tally.shots, 1);
+  EXPECT_GT(count_lease(endless, source, 1000, decoder, {never, [&] { return parts++ == 2; }}).tally.shots,
+            1);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 #include <random>
 
 #include "base/setting.testing.h"
-#include "job/lead/range_dealer.h"
-#include "job/policy.h"
+#include "sweep/leases/policy.h"
+#include "sweep/leases/range_dealer.h"
 
 namespace seamgrid {
 namespace {
@@ -24,11 +24,10 @@ class SharedMachine {
 
   /// A shot, or a run of splitting, truly takes `seconds`.
   void add_user(RunTag run, Kind kind, double seconds, uint32_t weight) {
-    PlannedRun::Point point{
-        .stop_rules = {kind == Kind::kTinyPoints ? StopRules{.max_shots = 3} : StopRules()},
-        .shots = ShotSource{.key = NoiseKey("")},
-        .shot_work = kExpectedShotSeconds * JobPolicy::kWorkPerSecond,
-        .user = std::to_string(run)};
+    PlannedPoint point{.stop_rules = {kind == Kind::kTinyPoints ? StopRules{.max_shots = 3} : StopRules()},
+                       .shots = ShotSource{.key = NoiseKey("")},
+                       .shot_work = kExpectedShotSeconds * LeasePolicy::kWorkPerSecond,
+                       .user = std::to_string(run)};
     if (kind == Kind::kSplits) point.split = SplitPrefix({}, 0);
     dealer.add_run(run, std::vector(kind == Kind::kTinyPoints ? 1500 : 1, point));
     weights_[point.user] = weight;
@@ -39,7 +38,7 @@ class SharedMachine {
   /// Returns the mean cores that each run got.
   std::map<RunTag, double> run_for(Duration time) {
     std::map<RunTag, double> used;
-    for (const Time end = now_ + time; now_ < end; now_ += JobPolicy::kVisitEvery) {
+    for (const Time end = now_ + time; now_ < end; now_ += LeasePolicy::kVisitEvery) {
       std::map<RunTag, std::vector<RangeLease>> splits;
       for (const RangeLease& lease : dealer.deal({0, kCores, runs_}, weights_, now_)) {
         if (lease.split_size != 0) splits[lease.run].push_back(lease);
@@ -61,7 +60,7 @@ class SharedMachine {
   RangeDealer dealer;
 
  private:
-  static constexpr double kStep = std::chrono::duration<double>(JobPolicy::kVisitEvery).count();
+  static constexpr double kStep = std::chrono::duration<double>(LeasePolicy::kVisitEvery).count();
 
   double split(const std::vector<RangeLease>& leases) {
     double used = 0;
