@@ -50,6 +50,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The junction](decisions/junction.md)
 - [The kernel for version 2 of the rule](decisions/kernel-2.md)
 - [The kernel](decisions/kernel.md)
+- [`recover` replays etcd's files](decisions/last-changes.md)
 - [A replica that is merely late, and what a batch costs it](decisions/late-replicas.md)
 - [Decoding a window while its rounds come](decisions/legs.md)
 - [Who owns a local cluster](decisions/local-clusters.md)

@@ -105,17 +105,13 @@ So a job that was submitted just before the power failed was gone, in one of fiv
 | Let etcd resume, and skip the rebuild | If a disk did go back, the absent node would return to a fork that nothing marks. |
 | Let etcd resume with a majority, and then rebuild | The first choice, with two holes. If `recover` was interrupted in between, two of three nodes served and took changes, with no rebuild to mark the fork. And suspect disks couldn't be let in, so beside one and a dead machine the last 2 s were still lost. |
 | Start one member alone with `--force-new-cluster` | Not tried. It drops the entries past the saved commit index, and a member saves that only with its next write. |
-| **Stand every node down, and then start a quorum only to read it** | Chosen. |
-
-The nodes neither follow that etcd nor write to it, and what they read goes only into their answers to `recover`. So an interruption leaves them as it would after any other step: stood down, with every guard on.
-Since nothing trusts that etcd afterwards, old and suspect disks may lend it their votes. It starts exactly a quorum, intact disks first, whose leader has all that any of them has. After 15 s without a reading it starts all the others.
-A node applies etcd's changes to its own copy, and doesn't read the whole store: nothing has checked that store, and a stream missing from it would pass for deleted.
+| Stand every node down, and then start a quorum only to read it | The second choice. With one wiped and one dead node of three there is no quorum to start, and a revocation that the intact disk had in its log was lost. |
+| **Stand every node down, and let each replay its own etcd's files** | Chosen. See [the last changes](last-changes.md). |
 
 `recover_forgets_no_change_if_all_must_resume`, `recover_forgets_no_change_beside_a_suspect_disk` and `an_interrupted_recover_leaves_all_to_resume` are the tests. The last two failed with the first choice.
 
 **What no recovery can keep.** Let a change be confirmed by nodes A and B, while C lags. A then dies, and B's disk goes back. B and C now have the same bits as if the change had never been asked for.
-So `recover` says, before it acts, that changes which only silent nodes or lost disks had are lost. If the disks that answer hold less than a quorum of etcd's members, as with one wiped and one dead of three, it can't start that etcd, and also says that the last 2 s may be lost.
-Those could be kept only by replaying etcd's log without etcd, for faults that have already taken most disks.
+So `recover` says, before it acts, that changes which only silent nodes or lost disks had are lost.
 
 ## `recover` looks again
 

@@ -236,9 +236,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (auto& [name, user] : catalog.users) user = restored_from(newest, user);
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
-    std::ranges::copy(later_revocations(copy, catalog), std::back_inserter(catalog.revoked_machines));
-    std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
-    for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
+    keep_users_and_revocations(catalog, copy);
     if (is_surely_ancestor(copy, newest)) continue;
     if (copy.lineage.base == newest.lineage.base) note_disputed_limits(copy, newest, result);
     for (const auto& [id, job] : copy.jobs) {
@@ -306,6 +304,12 @@ void prefer_held_results(std::map<NodeId, Catalog>& copies,
       }
     }
   }
+}
+
+void keep_users_and_revocations(Catalog& catalog, const Catalog& copy) {
+  std::ranges::copy(later_revocations(copy, catalog), std::back_inserter(catalog.revoked_machines));
+  std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
+  for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
 }
 
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {

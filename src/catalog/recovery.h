@@ -44,6 +44,8 @@ void keep_longest_streams_of_runs(RebuiltCatalog& rebuilt, const std::map<uint64
 void prefer_held_results(std::map<NodeId, Catalog>& copies,
                          const std::map<NodeId, std::vector<RunTag>>& lacked);
 
+/// Takes in what the copy knows of them, and the catalog doesn't.
+void keep_users_and_revocations(Catalog& catalog, const Catalog& copy);
 /// Takes in what another history has done with the job.
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 

@@ -102,9 +102,8 @@ void print_findings(const RecoveryReport& report) {
   if (report.rebuilt) print_catalog(*report.rebuilt);
   if (report.may_lose_changes) {
     fmt::print(
-        "Any change that only silent nodes or lost disks had is lost{}. Afterwards, check the last jobs, "
-        "deletions and changes to users.\n",
-        report.reads_etcd ? "" : ", and so may be those of the last 2 s before the nodes stopped");
+        "Any change that only silent nodes or lost disks had is lost. Afterwards, check the last jobs, "
+        "deletions and changes to users.\n");
   }
   if (!report.rebuilt && !report.left.empty())
     fmt::print("The certificate of node {} is yet to be revoked.\n", fmt::join(report.left, ", "));

@@ -27,7 +27,7 @@ struct ControlBackend {
   /// With `kDone`, the callback gets the catalog that results, which is locked meanwhile.
   std::function<void(const Caller&, const CatalogChange&, std::function<void(CatalogResult, const Catalog&)>)>
       change;
-  std::function<bool(const RebuildCatalog&)> rebuild;
+  std::function<std::optional<LastChanges>(const RebuildCatalog&)> rebuild;
   std::function<void(const AcceptLosses&)> accept_losses;
   std::function<void(const FoundCluster&)> found;
   // For jobs. See `JobHost`.

@@ -25,15 +25,27 @@ struct AskStatus {
 };
 
 /// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that
-/// is given the catalog founds it.
+/// is given the catalog founds it. The answer is `std::optional<LastChanges>`, which is empty until etcd has
+/// stopped.
 struct RebuildCatalog {
   uint64_t base = 0;
   std::optional<Catalog> catalog;
   /// The sender's. It rebuilds the catalog, and would drop the fields that it lacks. Releases before 0.4.0
   /// don't say.
   ClusterVersion program = ClusterVersion::k1;
-  std::vector<Member> read_from;  ///< See `LastReading::order`, which gives the reply.
-  SG_FIELDS(base, catalog, program, read_from)
+  SG_FIELDS(base, catalog, program)
+};
+/// What a node has found in the files of its stopped etcd. See `LastReading`.
+struct LastChanges {
+  /// If the log is ahead of the node's copy: that copy, with the changes that etcd knew to be committed.
+  std::optional<Catalog> committed;
+  /// The same with the rest of the log, if that changes anything.
+  std::optional<Catalog> with_tail;
+  RaftPosition log_end;
+  bool is_intact = false;  ///< It has a log, and nothing suggests that the disk has gone back.
+  bool is_old = false;     ///< The disk is known to have gone back.
+  std::string failure;     ///< Why the files can't be read, or "".
+  SG_FIELDS(committed, with_tail, log_end, is_intact, is_old, failure)
 };
 /// Lets the node's streams that wait for copies that are lost go on from the best that remain.
 struct AcceptLosses {

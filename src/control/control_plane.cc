@@ -265,13 +265,17 @@ class ControlPlane::State {
                 }};
   }
 
-  Duration supervise() { return last_reading_.step(loop_.now()) ? 100ms : supervisor_.step(); }
+  Duration supervise() {
+    const Duration rest = supervisor_.step();
+    last_reading_.step(disk_.get());
+    return rest;
+  }
 
-  bool rebuild(const RebuildCatalog& order) {
+  std::optional<LastChanges> rebuild(const RebuildCatalog& order) {
     order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
-    const bool has_read = last_reading_.order(order.base, order.read_from, loop_.now());
+    std::optional<LastChanges> changes = order.catalog ? std::nullopt : last_reading_.ask(order.base);
     supervisor_loop_->wake();
-    return has_read;
+    return changes;
   }
 
   ControlBackend backend() {
@@ -400,8 +404,6 @@ class ControlPlane::State {
   void status(std::function<void(NodeStatus)> done) {
     const auto status = std::make_shared<NodeStatus>();
     status->catalog = copy_.read([](const IndexedCatalog& catalog) { return *catalog; });
-    // What an old disk lacks is evidence, for the recovery.
-    if (const auto read = last_reading_.catalog(); read && !disk_.get().known_old) status->catalog = *read;
     on_loop([this, status, done = std::move(done)] {
       if (retired_) status->catalog = *catalog_;
       const EtcdSupervisor::View view = supervisor_.view();
@@ -469,7 +471,7 @@ class ControlPlane::State {
   const std::unique_ptr<Etcd> supervisors_gateway_;
   const std::unique_ptr<Etcd> followers_gateway_;
   EtcdSupervisor supervisor_;
-  LastReading last_reading_{cluster_, self_, *supervisors_gateway_, *etcd_, copy_};
+  LastReading last_reading_{cluster_, *etcd_, copy_};
   CatalogFollower follower_;
   MemberHealth health_{
       {.now = [this] { return loop_.now(); }, .survey = std::bind_front(&ControlMachine::survey, &machine_)}};

@@ -23,7 +23,7 @@ class ControlService {
     std::function<EtcdReport(NodeId)> look_for;
     std::function<NodeStatus()> status;
     std::function<Catalog(const Caller&, const CatalogChange&)> change;
-    std::function<bool(const RebuildCatalog&)> rebuild;
+    std::function<std::optional<LastChanges>(const RebuildCatalog&)> rebuild;
     std::function<void(const AcceptLosses&)> accept_losses;
     std::function<void(const FoundCluster&)> found;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;

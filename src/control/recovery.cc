@@ -11,6 +11,7 @@
 #include "control/credentials.h"
 #include "control/disk_room.h"
 #include "control/etcd/membership_rules.h"
+#include "control/last_changes.h"
 
 namespace seamgrid {
 namespace {
@@ -21,8 +22,6 @@ constexpr Duration kRequestTimeout = 15s;
 constexpr Duration kStatusTimeout = 5s;
 /// Some streams go on without an absent replica once they are told to.
 constexpr Duration kTimeToObey = 15s;
-/// For etcd to start and elect a leader.
-constexpr Duration kTimeToRead = 15s;
 constexpr Duration kPollPeriod = 250ms;
 /// Nodes that are cut off from each other never compare their disks.
 constexpr int kMostLooksForComparison = 12;
@@ -78,22 +77,6 @@ bool may_resume_by_itself(const ClusterStatus& status) {
            (node.etcd.running || node.etcd.resumes_with != ResumesWith::kAllIntact || !has_lost_a_disk);
   };
   return count_nodes(status, can_vote) >= etcds_quorum(status);
-}
-
-/// The nodes whose etcd may have changes that no copy has, the likeliest first. None if they are no quorum.
-std::vector<NodeId> voters_to_read(const ClusterStatus& status) {
-  std::vector<NodeId> voters;
-  if (catalog_is_sound(status) || has_forked(status)) return voters;
-  for (const auto& [id, node] : status.nodes) {
-    if (node.reply && node.reply->etcd.has_data) voters.push_back(id);
-  }
-  std::ranges::stable_sort(voters, std::greater(), [&](NodeId id) {
-    const EtcdReport& etcd = status.nodes.at(id).reply->etcd;
-    return std::tuple(!etcd.data_unusable, etcd.log_end, etcd.resumes_with != ResumesWith::kAllIntact,
-                      etcd.revision);
-  });
-  if (voters.size() < etcds_quorum(status)) voters.clear();
-  return voters;
 }
 
 /// An earlier recovery left it waiting for that machine.
@@ -612,7 +595,6 @@ RecoveryReport Recovery::examine() {
   report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
   if (!report.rebuilt) return report;
   report.may_lose_changes = !catalog_is_sound(now);
-  report.reads_etcd = !voters_to_read(now).empty();
   report.missing.clear();  // They count as `absent`.
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
@@ -649,51 +631,46 @@ void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
   }
 }
 
-bool Recovery::read_last_changes(const RecoveryReport& report, std::span<const NodeId> voters) const {
-  std::map<NodeId, Member> present = report.rebuilt->catalog.members;
-  std::erase_if(present,
-                [&](const auto& node) { return std::ranges::count(report.absent, node.first) != 0; });
-  RebuildCatalog order{.base = report.rebuilt->catalog.lineage.base, .program = kProgramVersion};
-  for (const NodeId id : voters) {
-    if (present.contains(id)) order.read_from.push_back(present.at(id));
-  }
-  const auto has_read = [](const auto& node) { return node.second.reply.value_or(false); };
-  for (const Time deadline = Clock::now() + kTimeToRead; Clock::now() < deadline;) {
-    if (std::ranges::all_of(cluster_.client().ask_all<bool>(present, order, kStatusTimeout), has_read))
-      return true;
-    std::this_thread::sleep_for(kPollPeriod);
-  }
-  return false;
+std::map<NodeId, LastChanges> Recovery::stand_down(const RecoveryReport& report, ClusterStatus& now) const {
+  const RebuildCatalog order{.base = report.rebuilt->catalog.lineage.base, .program = kProgramVersion};
+  std::map<NodeId, LastChanges> read;
+  wait_for("the nodes to stop their etcd", now, [&] {
+    auto answers = cluster_.client().ask_all<std::optional<LastChanges>>(report.rebuilt->catalog.members,
+                                                                         order, kRequestTimeout);
+    now = status();
+    read.clear();
+    for (auto& [id, answer] : answers) {
+      if (!now.nodes.contains(id) || !now.nodes.at(id).reply) continue;
+      if (!answer.reply || !*answer.reply) return false;
+      read[id] = **std::move(answer.reply);
+    }
+    return has_stopped_for(now, report.present, order.base);
+  });
+  return read;
 }
 
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
   const uint64_t base = report.rebuilt->catalog.lineage.base;
   check_swaps(*report.rebuilt, gone_);
-  ClusterStatus now = status();
-  const std::vector<NodeId> voters = voters_to_read(now);
-  const size_t quorum = etcds_quorum(now);
-  const auto stop_etcd = [&] {
-    wait_for("the nodes to stop their etcd", now, [&] {
-      cluster_.client().ask_all<bool>(report.rebuilt->catalog.members,
-                                      RebuildCatalog{.base = base, .program = kProgramVersion},
-                                      kRequestTimeout);
-      now = status();
-      return has_stopped_for(now, report.present, base);
-    });
-  };
-  stop_etcd();  // So that no change is made after the copies are read.
-  if (!voters.empty()) {
-    // The leader of exactly a quorum needs every vote, and so has all that any of them has. More are needed
-    // only if one of those is no voter, or can't start.
-    if (!read_last_changes(report, std::span(voters).first(quorum)) && !read_last_changes(report, voters))
-      log_warning("not every node could read etcd, so the catalog may lack the changes of its last 2 s");
-    stop_etcd();
+  ClusterStatus now;
+  const std::map<NodeId, LastChanges> read = stand_down(report, now);
+  for (const auto& [id, changes] : read) {
+    if (!changes.failure.empty())
+      log_warning("node {} can't read its etcd, whose last 2 s of changes may be lost: {}", id,
+                  changes.failure);
   }
-  const RebuiltCatalog& rebuilt =
-      report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base, gone_));
+  const std::vector<UnsureTail> tails = take_last_changes(now, read);
+  std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
+  for (const NodeId id : now.catalog.members | std::views::keys) {  // The last changes may have added it.
+    if (!unknown.contains(id)) now.nodes.try_emplace(id);
+  }
+  RebuiltCatalog& rebuilt =
+      report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, std::move(unknown), base, gone_));
   check_swaps(rebuilt, gone_);  // Other nodes may answer by now.
-  cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
-                              RebuildCatalog{base, rebuilt.catalog, kProgramVersion}, kRequestTimeout);
+  for (const UnsureTail& tail : tails) keep_unsure_changes(rebuilt, tail);
+  cluster_.client().ask<std::optional<LastChanges>>(rebuilt.catalog.members.at(founder(now, rebuilt)),
+                                                    RebuildCatalog{base, rebuilt.catalog, kProgramVersion},
+                                                    kRequestTimeout);
 }
 
 Recovery::Resumption Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts,

@@ -35,7 +35,6 @@ struct RecoveryReport {
   std::optional<RebuiltCatalog> rebuilt;
   /// No quorum vouches for it, so it lacks any change that only the absent, or disks now lost, have had.
   bool may_lose_changes = false;
-  bool reads_etcd = false;  ///< See `LastReading`. Otherwise the saved copies may be 2 s behind.
   /// The streams that may have lost rounds or cursors.
   std::map<StreamId, StreamRecord> in_doubt;
   /// Streams that a journal holds and the rebuilt catalog lacks, since the first release saved them unnamed.
@@ -109,8 +108,8 @@ class Recovery {
   ClusterStatus status() const;
   /// Like `Administration::wait_for`, but a timeout says what `last`, as `done` left it, shows to be amiss.
   void wait_for(std::string_view what, const ClusterStatus& last, const std::function<bool()>& done) const;
-  /// Whether every node that is present has read from these voters in time.
-  bool read_last_changes(const RecoveryReport& report, std::span<const NodeId> voters) const;
+  /// Stops every etcd, so that no change is made after the copies are read. `now` gets those copies.
+  std::map<NodeId, LastChanges> stand_down(const RecoveryReport& report, ClusterStatus& now) const;
   void rebuild_catalog(RecoveryReport& report) const;
   /// Only if it `may_give_up` does it end for a missed move.
   Resumption resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts, bool may_give_up);

@@ -99,6 +99,8 @@ class EtcdServer {
   virtual bool has_data() const = 0;
   /// By its data, whether or not it runs.
   virtual RaftPosition log_end() = 0;
+  /// For `replay_etcd`: that of its data, and then those that were set aside, the latest first.
+  virtual std::vector<Path> data_folders() const { return {}; }
   /// It runs, and did before the last `refuse`. Any thread may call it.
   virtual bool may_have_refused_callers() const { return false; }
   /// From now on, neither it nor its node lets in the certificates with these serial numbers.

@@ -3,11 +3,14 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 #include <thread>
 
 #include "base/error.h"
+#include "base/pack.h"
 #include "catalog/plans.h"
 #include "control/etcd/process.h"
+#include "control/etcd/replay.h"
 #include "control/etcd/write_relay.h"
 #include "control/free_ports.h"
 #include "control/http_server.h"
@@ -221,6 +224,89 @@ TEST_F(RealEtcd, ItsFilesShowWhereItsLogEnds) {
   EXPECT_GT(RaftLogReader(folder).end().index, 320);
   server.wipe();
   EXPECT_EQ(server.log_end(), RaftPosition());
+}
+
+/// Its conditions often fail.
+EtcdTransaction random_transaction(std::mt19937& dice, uint64_t revision) {
+  const auto group = [&] { return fmt::format("key/{}/", dice() % 20); };
+  EtcdTransaction transaction{.revision = revision - dice() % std::min<uint64_t>(revision, 30)};
+  std::set<std::string> keys;
+  for (size_t count = 1 + dice() % 3; keys.size() < count;) keys.insert(group() + std::to_string(dice() % 5));
+  for (const std::string& key : keys) {
+    EtcdWrite& write = transaction.writes.emplace_back(
+        EtcdWrite{.key = key, .existed = dice() % 2 == 0, .blind = dice() % 3 != 0});
+    if (dice() % 4 != 0) write.value = std::string(dice() % 6000, 'x');
+  }
+  if (dice() % 3 == 0) transaction.required_key = group() + "0";
+  if (dice() % 3 == 0) transaction.unchanged_prefixes.insert(group());
+  if (dice() % 3 == 0) transaction.lenient_prefixes[group()] = dice() % 10;
+  return transaction;
+}
+
+TEST_F(RealEtcd, ItsLogAndAnEarlierStoreGiveWhatItServed) {
+  std::mt19937 dice(1);
+  const auto post = [&](const std::string& method, const nlohmann::json& request) {
+    HttpClient({node.host, node.etcd_port}, {})
+        .post("/v3/" + method, request.dump(), "application/json", kPatience);
+  };
+  const auto alarm = [&](const char* action) {
+    post("maintenance/alarm", {{"action", action}, {"memberID", "7"}, {"alarm", "NOSPACE"}});
+  };
+  const auto write_at_random = [&](int count) {
+    for (int i = 0; i < count; ++i) {
+      try {
+        gateway.commit(node, random_transaction(dice, revision()));
+      } catch (const Unavailable&) {
+        continue;
+      }
+    }
+  };
+  const Path data = directory.path() / "etcd";
+  const Path store = data / "member/snap/db";
+  write_at_random(300);
+  post("kv/compaction", {{"revision", std::to_string(revision() - 5)}, {"physical", true}});
+  alarm("ACTIVATE");
+  gateway.defragment(node);  // That saves the store.
+  server.stop();
+  const Bytes earlier_store = read_file(store);
+  const uint64_t earlier_revision = replay_etcd(data).revision;
+  server.restart();
+  while (!serves()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  for (const char* action : {"DEACTIVATE", "ACTIVATE", "DEACTIVATE"}) {
+    write_at_random(100);
+    alarm(action);
+  }
+  write_at_random(100);
+  gateway.barrier(node);
+  const uint64_t before_the_last = revision();
+  write({{.key = "key/last", .value = "value", .blind = true}});
+  const EtcdListing served = gateway.list(node, {.prefix = "key/", .timeout = kPatience});
+  ASSERT_GT(served.revision, earlier_revision + 50);
+  server.stop();
+
+  for (const Bytes& bytes : {read_file(store), earlier_store}) {
+    replace_file(store, bytes);
+    const EtcdReplay replay = replay_etcd(data);
+    EXPECT_EQ(replay.revision, served.revision);
+    EXPECT_GE(replay.committed, before_the_last);
+    EXPECT_GT(replay.compacted, 50);
+    EXPECT_TRUE(pack(replay.list("key/", replay.revision).entries) == pack(served.entries));
+  }
+
+  size_t refusals = 0;
+  for (int trial = 0; trial < 40; ++trial) {  // Damage may go unseen here, since records have checksums.
+    Bytes damaged = earlier_store;
+    for (size_t page = 0; page < damaged.size(); page += 4096) {
+      if (dice() % 20 == 0) damaged[page + dice() % 48] = dice();
+    }
+    replace_file(store, damaged);
+    try {
+      replay_etcd(data);
+    } catch (const Error&) {
+      ++refusals;
+    }
+  }
+  EXPECT_GT(refusals, 0);
 }
 
 TEST_F(RealEtcd, AFileShrinksToWhatIsInUse) {

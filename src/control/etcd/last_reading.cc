@@ -1,58 +1,67 @@
 #include "control/etcd/last_reading.h"
 
-#include <algorithm>
-
 #include "base/log.h"
 #include "catalog/history.h"
 
 namespace seamgrid {
 
-bool LastReading::order(uint64_t base, std::vector<Member> voters, Time now) {
-  order_.set({base, std::move(voters), now + kLease});
-  return read_for_ == base;
+std::optional<LastChanges> LastReading::ask(uint64_t base) {
+  wanted_for_ = base;
+  return read_for_ == base ? std::optional(changes_.get()) : std::nullopt;
 }
 
-std::shared_ptr<const Catalog> LastReading::catalog() const {
-  std::shared_ptr<const Catalog> read = catalog_.get();
-  return read && read->revision > copy_.revision() ? read : nullptr;
+void LastReading::step(const DiskAge& disk) {
+  const uint64_t base = wanted_for_;
+  if (base == read_for_ || server_.running()) return;
+  changes_.set(read(disk));
+  read_for_ = base;
+  log_info("etcd: stopped for a recovery, which gets the last changes in its files");
 }
 
-bool LastReading::step(Time now) {
-  const Order order = order_.get();
-  // An order that comes late may find the recovery's new etcd at work.
-  if (order.voters.empty() || now > order.until || copy_.revision() >= order.base ||
-      (server_.running() && !has_started_etcd_)) {
-    if (std::exchange(has_started_etcd_, false)) server_.stop();
-    return false;
-  }
-  try {
-    if (!has_started_etcd_ && server_.has_data() &&
-        std::ranges::count(order.voters, self_, &Member::id) != 0) {
-      log_info("etcd: starting from this disk, only for a recovery to read it");
-      has_started_etcd_ = true;
-      server_.restart();
+LastChanges LastReading::read(const DiskAge& disk) const {
+  const Catalog own = copy_.read([](const IndexedCatalog& copy) { return *copy; });
+  LastChanges changes{.is_old = disk.known_old};
+  // An interrupted recovery may have set the data aside, and founded nothing in its place.
+  for (const Path& folder : server_.data_folders()) {
+    try {
+      const EtcdReplay replay = replay_etcd(folder);
+      const Catalog head = keys_.read(replay.list(keys_.metadata(), replay.revision));
+      if (head.revision == 0 || (own.revision != 0 && head.founding != own.founding)) continue;
+      const bool is_ahead = head.revision > own.revision && ancestry(own, head) == Ancestry::kDescendant;
+      if (is_ahead) {
+        changes.committed = advanced(own, replay, replay.committed);
+        if (replay.revision > changes.committed->etcd_revision())
+          changes.with_tail = advanced(*changes.committed, replay, replay.revision);
+      }
+      changes.log_end = replay.log_end;
+      changes.is_intact = !disk.known_old && !disk.is_suspect && !server_.data_is_behind();
+      break;
+    } catch (const std::exception& error) {
+      log_warning("can't read the last changes in {}: {}", folder.string(), error.what());
+      changes.failure = error.what();
+      break;
     }
-    if (read_for_ != order.base) read_through(order.voters[turn_++ % order.voters.size()]);
-    read_for_ = order.base;
-  } catch (const std::exception& error) {
-    log_debug("{}", error.what());
   }
-  return true;
+  return changes;
 }
 
-// It takes the changes, and not the whole store: nothing has checked that, and a stream that it lacked would
-// pass for deleted.
-void LastReading::read_through(const Member& voter) {
-  const EtcdListing listing = etcd_.list(voter, {keys_.metadata()});
-  const Catalog head = keys_.read(listing);
-  IndexedCatalog own(copy_.read([](const IndexedCatalog& copy) { return *copy; }));
-  if (own->revision == 0 || head.revision <= own->revision || ancestry(*own, head) != Ancestry::kDescendant)
-    return;
-  const auto changes = etcd_.changes(voter, keys_.all(), own->etcd_revision(), listing.revision);
-  etcd_.stop_watching();
-  if (!changes || changes->empty()) return;  // The copy is older than etcd remembers, so another is newer.
-  own.apply(keys_.update(*own, *changes, listing.revision));
-  catalog_.set(std::make_shared<const Catalog>(*own));
+// It takes the changes where it can, and not the whole store: nothing has checked that, and a stream that it
+// lacked would pass for deleted.
+Catalog LastReading::advanced(const Catalog& from, const EtcdReplay& replay, uint64_t revision) const {
+  if (revision <= from.etcd_revision()) return from;
+  if (from.revision == 0 || from.etcd_revision() < replay.compacted) {
+    Catalog whole = keys_.read(replay.list(keys_.all(), revision));
+    check_records_agree(from, whole);
+    return whole;
+  }
+  std::vector<EtcdEntry> changes;
+  std::ranges::copy_if(replay.writes, std::back_inserter(changes), [&](const EtcdEntry& entry) {
+    return from.etcd_revision() < entry.written && entry.written <= revision &&
+           entry.key.starts_with(keys_.all());
+  });
+  IndexedCatalog catalog(from);
+  catalog.apply(keys_.update(from, changes, revision));
+  return *catalog;
 }
 
 }  // namespace seamgrid

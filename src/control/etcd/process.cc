@@ -218,6 +218,20 @@ void EtcdProcess::wipe() {
 
 void EtcdProcess::set_aside() { rename_data(Path(data_).replace_extension("aside-" + random_name())); }
 
+std::vector<Path> EtcdProcess::data_folders() const {
+  std::multimap<std::filesystem::file_time_type, Path, std::greater<>> aside;
+  std::error_code missing;
+  for (const auto& entry : std::filesystem::directory_iterator(data_.parent_path(), missing)) {
+    if (entry.path().filename().string().starts_with("etcd.aside-") &&
+        std::filesystem::exists(entry.path() / "member" / "wal", missing))
+      aside.emplace(entry.last_write_time(missing), entry.path());
+  }
+  std::vector<Path> folders;
+  if (has_data()) folders.push_back(data_);
+  std::ranges::copy(aside | std::views::values, std::back_inserter(folders));
+  return folders;
+}
+
 bool EtcdProcess::running() {
   if (pid_ != 0 && reap(WNOHANG)) {
     failure_ = started_without_room_ || lacks_room_for(log_) ? "no space left on device" : cause_in(log_);

@@ -36,6 +36,7 @@ class EtcdProcess final : public EtcdServer {
   void set_aside() override;
   bool running() override;
   RaftPosition log_end() override { return raft_log_.end(); }
+  std::vector<Path> data_folders() const override;
   std::string failure() const override { return failure_; }
   EtcdVersion version() const override { return program_.version; }
 

@@ -1,8 +1,9 @@
 #include "control/etcd/raft_log_reader.h"
 
-#include <array>
 #include <fstream>
 #include <set>
+
+#include "control/etcd/proto.h"
 
 namespace seamgrid {
 namespace {
@@ -11,42 +12,7 @@ namespace {
 constexpr uint64_t kSizeMask = (uint64_t{1} << 56) - 1;
 constexpr uint64_t kLargestRecord = 64 << 20;
 
-enum RecordType : uint8_t { kEntry = 2, kChecksumSoFar = 4, kSnapshot = 5 };
-
-/// The fields 1 to 3 of a protocol buffer, which are all that we need of any.
-struct Message {
-  std::array<uint64_t, 4> numbers{};
-  ByteView bytes;  ///< Field 3, if it isn't a number.
-};
-
-uint64_t take_varint(ByteView& rest) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !rest.empty(); shift += 7) {
-    const uint8_t byte = rest.front();
-    rest = rest.subspan(1);
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
-Message parse(ByteView rest) {
-  constexpr uint64_t kHasLength = 2;
-  Message message;
-  while (!rest.empty()) {
-    const uint64_t key = take_varint(rest);
-    const uint64_t field = key >> 3;
-    const uint64_t value = take_varint(rest);
-    if ((key & 7) == kHasLength) {
-      const ByteView bytes = rest.first(std::min<uint64_t>(value, rest.size()));
-      rest = rest.subspan(bytes.size());
-      if (field == 3) message.bytes = bytes;
-    } else if (field < message.numbers.size()) {
-      message.numbers[field] = value;
-    }
-  }
-  return message;
-}
+enum RecordType : uint8_t { kEntry = 2, kState = 3, kChecksumSoFar = 4, kSnapshot = 5 };
 
 uint32_t extend_crc32c(uint32_t crc, ByteView bytes) {
   constexpr uint32_t kPolynomial = 0x82f63b78;
@@ -83,17 +49,20 @@ RaftPosition RaftLogReader::end() {
 }
 
 bool RaftLogReader::take(ByteView record) {
-  const auto [numbers, data] = parse(record);
-  const uint64_t type = numbers[1];
-  const uint64_t checksum = numbers[2];
-  if (type != kChecksumSoFar && checksum != extend_crc32c(checksum_, data)) return false;
+  const Proto fields(text_of(record));
+  const uint64_t type = fields.number(1);
+  const uint64_t checksum = fields.number(2);
+  if (type != kChecksumSoFar && checksum != extend_crc32c(checksum_, bytes_of(fields.bytes(3)))) return false;
   checksum_ = checksum;
-  if (type == kEntry) {  // It replaces any from its index on.
-    const Message entry = parse(data);
-    end_ = {.term = entry.numbers[2], .index = entry.numbers[3]};
+  const Proto data(fields.bytes(3));
+  if (type == kEntry) {
+    end_ = {.term = data.number(2), .index = data.number(3)};
+    const bool changes_members = data.number(1) != 0;
+    if (on_entry_) on_entry_(end_.index, changes_members ? "" : data.bytes(4));
+  } else if (type == kState) {
+    committed_ = data.number(3);
   } else if (type == kSnapshot) {  // A member's own is within its log, and a leader's is past it.
-    const Message snapshot = parse(data);
-    end_ = std::max(end_, {.term = snapshot.numbers[2], .index = snapshot.numbers[1]});
+    end_ = std::max(end_, {.term = data.number(2), .index = data.number(1)});
   }
   return true;
 }

@@ -57,7 +57,8 @@ std::vector<JobRecord> JobMemory::offer(const JobRecords& jobs, const HoldsPiece
   return offered;
 }
 
-CountsByRun JobMemory::counted(const JobsProgress& progress, const CountsByRun& totals) const {
+CountsByRun JobMemory::counted(const JobsProgress& progress, const CountsByRun& totals,
+                               const EarlierSplitRuns& begun) const {
   CountsByRun counts = totals;
   for (const auto& [run, saved] : progress) {
     const JobRecord* const job = job_with_run(seen.jobs, run);
@@ -68,6 +69,11 @@ CountsByRun JobMemory::counted(const JobsProgress& progress, const CountsByRun& 
     if (earlier != nullptr)
       before = totals.contains(key_of_result(*earlier)) ? totals.at(key_of_result(*earlier))
                                                         : earlier->shots.value_or(0);
+    if (const auto known = begun.find(run); known != begun.end()) {
+      before = 0;
+      for (size_t i = 0; i < std::min(saved.points.size(), known->second.size()); ++i)
+        before += std::min(saved.points[i].split_runs, known->second[i]);
+    }
     counts[run] = saved.total().shots + split_runs - std::min(split_runs, before);
   }
   return counts;

@@ -4,6 +4,9 @@
 
 namespace seamgrid {
 
+/// For each point of a run, the runs of splitting that it went on from.
+using EarlierSplitRuns = std::map<RunTag, std::vector<uint64_t>>;
+
 /// The jobs that a node has seen, so that it can tell a deleted one from one that a recovery has missed.
 struct JobMemory {
   Catalog seen;                                ///< Only its metadata and its jobs.
@@ -16,7 +19,9 @@ struct JobMemory {
   /// Invariant: those are only of jobs whose last state here the catalog's own history has had.
   std::vector<RunTag> follow(Catalog catalog, const CountsByRun& counted = {});
   /// What each run has surely added to its job's earlier results, and the `totals` of ended ones.
-  CountsByRun counted(const JobsProgress& progress, const CountsByRun& totals = {}) const;
+  /// That is exact for the runs in `begun`. For the others it takes all earlier counts for splitting's.
+  CountsByRun counted(const JobsProgress& progress, const CountsByRun& totals = {},
+                      const EarlierSplitRuns& begun = {}) const;
   bool is_unlisted(RunTag run) const;
   using HoldsPiece = std::function<bool(RunTag, const std::string& id)>;
   /// `unlisted`, for `recover`. An end whose result this node never got mustn't displace the one in `jobs`.

@@ -159,6 +159,23 @@ TEST(JobMemory, CountsAnEarlierRunsSplittingOnce) {
   EXPECT_EQ(catalog.jobs.at("job").runs[1].shots, 7520);
 }
 
+TEST(JobMemory, AnEarlierRunsShotsHideNoRunsOfSplitting) {
+  Catalog running = with_run(at(2000, true), RunState::kDone, 1'000'000 + 7000);
+  running.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kRunning});
+  JobRecord cancelled = running.jobs.at("job");
+  cancelled.runs[1].state = RunState::kCancelled;
+  cancelled.runs[1].result = {.bytes = 1, .pieces = {"result"}};
+  cancelled.runs[1].shots = 1'000'000 + 7010;
+  JobMemory memory;
+  memory.follow(running);
+  // The node has yet to be told of the second point.
+  const JobsProgress progress{{6, JobProgress{.points = {{.split_runs = 5500}, {}}}}};
+  note_counts(running.jobs, memory.counted(progress, {}, {{6, {5000, 2000}}}));
+  const JobRun kept = merged(cancelled, running.jobs.at("job")).value().runs[1];
+  EXPECT_EQ(kept.state, RunState::kRunning);
+  EXPECT_EQ(kept.shots, 1'000'000 + 7500);
+}
+
 TEST(JobMemory, ARunThatWentOnFromResultsBeatsAnEndWithFewerShots) {
   Catalog running = with_run(at(2000, true), RunState::kRunning, 0);
   running.jobs.at("job").runs[0].prior_shots = 1000;

@@ -146,8 +146,15 @@ JobsProgress JobStore::progress() const {
 
 CountsByRun JobStore::counted() {
   const CountsByRun totals = totals_.of(memory_.seen.jobs);
-  const std::lock_guard lock(mutex_);
-  return memory_.counted(progress_, totals);
+  std::unique_lock lock(mutex_);
+  std::set<RunTag> splitting;
+  for (const auto& [run, saved] : progress_) {
+    if (std::ranges::any_of(saved.points, &PointProgress::split_runs)) splitting.insert(run);
+  }
+  lock.unlock();  // Files may be read.
+  const EarlierSplitRuns begun = totals_.earlier_split_runs(memory_.seen.jobs, splitting);
+  lock.lock();
+  return memory_.counted(progress_, totals, begun);
 }
 
 void JobStore::follow_catalog() {

@@ -26,4 +26,27 @@ CountsByRun ResultTotals::of(const JobRecords& jobs) {
   return totals;
 }
 
+EarlierSplitRuns ResultTotals::earlier_split_runs(const JobRecords& jobs, const std::set<RunTag>& runs) {
+  EarlierSplitRuns found;
+  for (const RunTag tag : runs) {
+    const JobRecord* const job = job_with_run(jobs, tag);
+    if (job == nullptr) continue;
+    const JobRun* const earlier = job->last_result_before(*job->run(tag));
+    const std::pair key(tag, earlier != nullptr ? key_of_result(*earlier) : 0);
+    try {
+      if (!split_runs_.contains(key)) {
+        const PlannedRun planned(*job, *job->run(tag),
+                                 [&](RunTag run, const JobFile& file) { return files_.load(run, file); });
+        for (const PlannedRun::Point& point : planned.points)
+          split_runs_[key].push_back(point.split ? point.split->tally().finished + point.outdated.finished
+                                                 : 0);
+      }
+      found[tag] = split_runs_[key];
+    } catch (const std::exception& error) {
+      log_debug("can't read the plan of job {}: {}", job->id, error.what());
+    }
+  }
+  return found;
+}
+
 }  // namespace seamgrid

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/files/job_files.h"
+#include "job/host/job_memory.h"
 
 namespace seamgrid {
 
@@ -12,10 +13,14 @@ class ResultTotals {
 
   /// For `note_counts`. It leaves out results that the node lacks or can't read.
   CountsByRun of(const JobRecords& jobs);
+  /// For the runs that have split something. It leaves out those whose files the node lacks or can't read.
+  EarlierSplitRuns earlier_split_runs(const JobRecords& jobs, const std::set<RunTag>& runs);
 
  private:
   const JobFiles& files_;
   std::map<std::vector<std::string>, uint64_t> by_pieces_;
+  /// By the run, and the `key_of_result` that it adds to.
+  std::map<std::pair<RunTag, RunTag>, std::vector<uint64_t>> split_runs_;
 };
 
 }  // namespace seamgrid

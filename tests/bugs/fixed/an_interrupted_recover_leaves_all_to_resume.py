@@ -23,7 +23,7 @@ def logged(words):
 
 lab.start(0, 1)
 recover = lab.spawn("recover", "--yes")
-assert wait(lambda: all(logged("etcd: starting from this disk")), 120, pause=0.01)
+assert wait(lambda: all(logged("etcd: stopped for a recovery")), 120, pause=0.01)
 recover.kill()
 recover.wait()
 took_a_change = wait(lambda: lab.run("stream", "delete", "spared", seconds=10)[0] == 0, 10)
