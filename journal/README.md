@@ -751,6 +751,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Two histories give one id to two streams, and `recover` keeps only one](bugs/recovery/bug-recover_keeps_two_streams_of_one_id.md)
 - [`recover` replaced a running job's counts with a smaller result](bugs/recovery/bug-recover_keeps_what_a_running_job_has_counted.md)
 - [`recover` left out the newest copy, after saying that it would keep it](bugs/recovery/bug-recover_keeps_what_it_said_though_a_node_restarts.md)
+- [`recover` left striped streams and their jobs stuck](bugs/recovery/bug-recover_left_striped_streams_stuck.md)
 - [`recover` didn't name a stream that had lost rounds](bugs/recovery/bug-recover_names_each_stream_from_before_a_fork.md)
 - [`recover` names a stream that was rightly deleted](bugs/recovery/bug-recover_names_no_stream_that_was_rightly_deleted.md)
 - [`recover` went ahead with two machines of five](bugs/recovery/bug-recover_needs_a_majority_of_the_grown_cluster.md)

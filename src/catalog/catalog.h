@@ -23,13 +23,14 @@ struct SubstreamPlace {
   uint64_t head_token = 0;
   uint64_t set = 0;  ///< Sets count from 0, with no gaps.
   uint32_t index = 0;
-  uint64_t set_id = 0;  ///< Random, since two histories of the catalog may each have a set of one number.
+  uint64_t set_id = 0;    ///< Random, since two histories of the catalog may each have a set of one number.
+  uint64_t previous = 0;  ///< The id of the set whose number is one less, or 0.
   /// The id of the set that has the round before this one's start, or 0.
   uint64_t follows = 0;
   /// The set is this one record, and takes no rounds. It says that the stream was closed at its start.
   bool is_end = false;
   Striping striping;
-  SG_FIELDS(head_name, head_token, set, index, set_id, follows, is_end, striping)
+  SG_FIELDS(head_name, head_token, set, index, set_id, previous, follows, is_end, striping)
   bool operator==(const SubstreamPlace&) const = default;
 };
 

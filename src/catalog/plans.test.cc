@@ -110,8 +110,9 @@ class StripedPlans : public Plans {
   }
   StreamRecord set(uint64_t number, bool is_end = false) const {
     const SubstreamPlace place{
-        "qpu", head_.token, number, 0,
-        1,     0,           is_end, {.substreams = head_.substreams, .shot_length = 10, .width = 100}};
+        "qpu", head_.token, number,
+        0,     1,           1,
+        0,     is_end,      {.substreams = head_.substreams, .shot_length = 10, .width = 100}};
     return {.user = "ada", .name = substream_name(place), .model_id = "model", .place = place};
   }
   void create_record(const StreamRecord& wanted) {

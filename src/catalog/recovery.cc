@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "catalog/history.h"
 #include "catalog/index.h"
+#include "catalog/recovered_stripes.h"
 
 namespace seamgrid {
 namespace {
@@ -42,13 +43,6 @@ void take_placement(const StreamRecord& stream, IndexedCatalog& merged, RebuiltC
     merged.apply({merged->revision, {moved}});
   else if (StreamRecord& latest = result.on_strangers[moved.id]; latest.placement < moved.placement)
     latest = moved;
-}
-
-/// Of the recovery's own ids, which lie just below its base, and so above all that any history has given out.
-StreamId unused_id(const Catalog& merged, uint64_t base) {
-  StreamId id = base - 1;
-  while (merged.streams.contains(id)) id--;
-  return id;
 }
 
 void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
@@ -185,6 +179,12 @@ bool has_later_key(const Catalog& copy, const User& user) {
 
 }  // namespace
 
+StreamId unused_id(const Catalog& merged, uint64_t base) {
+  StreamId id = base - 1;
+  while (merged.streams.contains(id)) id--;
+  return id;
+}
+
 uint64_t recovery_base(uint64_t newest, int64_t unix_seconds) {
   constexpr uint64_t kLeap = uint64_t{1} << 32;  // 33 million transactions.
   constexpr int64_t kStartOf2027 = 1'798'761'600;
@@ -248,9 +248,10 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   // It rises as usual, since a member that is away may have yet to be upgraded.
   for (const NodeId node : nodes) catalog.version = std::max(catalog.version, copies.at(node).version);
   catalog.deleted_by.clear();
+  catalog.revision = base;
+  mend_striped_streams(result, newest);
   leap(catalog.lineage, newest.revision, base);
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);
-  catalog.revision = base;
   return result;
 }
 

@@ -30,6 +30,9 @@ struct RebuiltCatalog {
 /// It also grows with the time, so that two recoveries from the same copies give out different ids.
 uint64_t recovery_base(uint64_t newest, int64_t unix_seconds = 0);
 
+/// Of the recovery's own ids, which lie just below its base, and so above all that any history has given out.
+StreamId unused_id(const Catalog& merged, uint64_t base);
+
 /// The copies of other clusters than most belong to are ignored. Throws `Error` if there is no copy, or no
 /// cluster has most. `unlisted` has the streams that each node's journal holds, and its copy lacks.
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,

@@ -10,19 +10,13 @@ namespace {
 std::string prefix_of(uint64_t head_token) { return fmt::format("substream-{:016x}-", head_token); }
 
 const StreamRecord* head_of(const IndexedCatalog& catalog, const StreamRecord& substream) {
-  if (!is_in_set(substream)) return nullptr;
+  if (!substream.place || substream.name != substream_name(*substream.place)) return nullptr;
   const StreamRecord* const head = catalog.stream(substream.user, substream.place->head_name);
   return head != nullptr && head->substreams != 0 && head->token == substream.place->head_token ? head
                                                                                                 : nullptr;
 }
 
 }  // namespace
-
-bool is_whole(const StripeSet& set) {
-  const SubstreamPlace& first = set.front().place.value();
-  return std::ranges::count(set, first.set_id, [](const StreamRecord& each) { return each.place->set_id; }) ==
-         size_of_set(first);
-}
 
 std::string substream_name(const SubstreamPlace& place) {
   return fmt::format("{}{}-{}", prefix_of(place.head_token), place.set, place.index);
@@ -62,7 +56,8 @@ void check_striped_creation(const StreamRecord& wanted, const IndexedCatalog& ca
     throw Error("a set of substreams doesn't fit its stream");
   const std::vector<StripeSet> sets = sets_of(catalog, *head);
   const SubstreamPlace* const last = sets.empty() ? nullptr : &*sets.back().front().place;
-  if (last != nullptr ? last->is_end || last->set + 1 != place.set : place.set != 0)
+  if (last != nullptr ? last->is_end || last->set + 1 != place.set || last->set_id != place.previous
+                      : place.set != 0)
     throw Error("a newer producer has opened the stream");
   if (!catalog.streams_of(wanted.user, prefix_of(head->token) + fmt::format("{}-", place.set)).empty())
     throw Error("user {} has a stream with the name of a substream", wanted.user);
@@ -90,7 +85,7 @@ void plan_striped_deletion(const StreamRecord& stream, const std::map<StreamId, 
     edit.erase(substream, place.striping.own_rounds(place.index, rounds));
   };
   const StreamRecord* const head = stream.place ? head_of(edit.catalog(), stream) : &stream;
-  if (head == nullptr) return erase(stream);  // `recover` has parted it from its head.
+  if (head == nullptr) return erase(stream);
   if (edit.writes_wanted() != 0) return edit.defer();
   // A transaction takes one set, the oldest, so what is left has no gap.
   const std::vector<StripeSet> sets = sets_of(edit.catalog(), *head);

@@ -21,14 +21,8 @@ inline uint32_t size_of_set(const SubstreamPlace& place) {
 inline uint64_t set_before(const SubstreamPlace& place, const Position& at) {
   return at == place.striping.start ? place.follows : place.set_id;
 }
-/// Only `recover` can leave a set that lacks records, or has some of another history's.
-bool is_whole(const StripeSet& set);
 
 std::string substream_name(const SubstreamPlace& place);
-/// Whether it is a substream, and `recover` hasn't given its name to another history's.
-inline bool is_in_set(const StreamRecord& stream) {
-  return stream.place && stream.name == substream_name(*stream.place);
-}
 /// Those of the striped stream whose head or substream this is, oldest first.
 std::vector<StripeSet> sets_of(const IndexedCatalog& catalog, const StreamRecord& part);
 

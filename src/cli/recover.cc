@@ -15,8 +15,6 @@ struct Options {
   uint32_t timeout_s = 240;
 };
 
-void print_stream(const StreamRecord& stream) { fmt::print("  {}\n", describe_stream(stream)); }
-
 void print_catalog(const RebuiltCatalog& rebuilt) {
   const Catalog& catalog = rebuilt.catalog;
   fmt::print("The catalog is to be rebuilt from the nodes' copies, of which node {}'s is the newest.\n",
@@ -128,16 +126,19 @@ void print_no_need(const RecoveryReport& report) {
 
 /// Names the streams that may have lost something, and recovers if `yes`. False if it must look again.
 bool carry_out(Recovery& recovery, RecoveryReport& report, bool yes) {
-  std::set<StreamId> named;
+  std::set<std::string> named;
   std::set<std::string> said;
   const auto name_doubts = [&] {
     print_given_up(report, said);
-    if (report.in_doubt.size() == named.size()) return;
-    fmt::print(
-        "These streams go on from the best copy that is left, and may have lost rounds or a cursor:\n");
+    std::string lines;  // A striped stream's records all have its name.
     for (const auto& [id, stream] : report.in_doubt) {
-      if (named.insert(id).second) print_stream(stream);
+      if (const std::string name = describe_stream(stream); named.insert(name).second)
+        lines += fmt::format("  {}\n", name);
     }
+    if (lines.empty()) return;
+    fmt::print(
+        "These streams go on from the best copy that is left, and may have lost rounds or a cursor:\n{}",
+        lines);
     std::fflush(stdout);
   };
   name_doubts();

@@ -119,7 +119,8 @@ std::string_view state_name(NodeState state) {
 
 std::string describe_stream(const StreamRecord& stream) {
   if (stream.name.empty()) return fmt::format("stream {}", stream.id);
-  return fmt::format("{} of {}", printable(stream.name), printable(stream.user));
+  return fmt::format("{} of {}", printable(stream.place ? stream.place->head_name : stream.name),
+                     printable(stream.user));
 }
 
 void ClusterStatus::check_any_answers() const {

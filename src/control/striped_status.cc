@@ -35,7 +35,7 @@ void gather_substreams(std::vector<StreamStatus>& streams) {
     if (stream.record.substreams != 0) heads[stream.record.token] = &stream;
   }
   const auto has_head = [&](const StreamStatus& stream) {
-    return is_in_set(stream.record) && heads.contains(stream.record.place->head_token);
+    return stream.record.place && heads.contains(stream.record.place->head_token);
   };
   for (const StreamStatus& stream : streams) {
     if (has_head(stream)) heads.at(stream.record.place->head_token)->substreams.push_back(stream);

@@ -162,7 +162,7 @@ RunReport JobGenerator::report(RunTag tag, const Run& run) const {
     own.open_streams = run.share->open_streams();
     std::tie(own.backlog, own.lag_ms) = std::pair(run.pace.backlog, 1e3 * to_seconds(run.pace.lag));
     failures = run.share->failures();
-    lost = run.share->lost_streams();
+    lost = run.share->lost_streams(follower_.counts().cursors(tag));
     own.lacks_of_room = run.share->lacks_of_room();
   }
   if (failures.empty() && lost.empty() && own.failure.empty()) return own;
@@ -234,8 +234,8 @@ void JobGenerator::tend(RunTag tag, Run& run) {
       return;
     run.share = loaded.devices->make_share();
     run.share->send_stripe_mail_by(stripe_post_.sender());
-    for (const auto& [index, round] : follower_.counts().cursors(tag))
-      starts_.on_least_age(tag, run.share->least_age(index, round));
+    for (const auto& [index, stream] : follower_.counts().cursors(tag))
+      starts_.on_least_age(tag, run.share->least_age(index, stream.round));
   }
   if (std::exchange(run.has_new_counts, false)) run.share->on_progress(run.counts);
   if (const std::optional<Time> start = starts_.start_of(tag)) run.share->start(*start);

@@ -1,6 +1,7 @@
 #include "client/core/striped_consumer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/backoff.h"
 #include "base/error.h"
@@ -12,6 +13,8 @@ namespace {
 
 /// While a set is over and no other follows. Its producer adds one at once, unless it has died.
 constexpr Backoff kFindAgain{std::chrono::milliseconds(2), std::chrono::milliseconds(500)};
+/// Closing a substream twice does no harm, so this only saves the work.
+constexpr Duration kCloseAfter = std::chrono::seconds(2);
 constexpr std::string_view kFenced = "a newer consumer has opened it";
 
 /// The state of a head's cursor.
@@ -40,7 +43,8 @@ StripedConsumer::StripedConsumer(ClientCore& core, StreamRecord head, std::share
       options_(std::move(options)),
       head_(core, head_record_,
             {.windowing = options_.windowing, .on_change = [this] { wake(); }, .waits = true}),
-      timer_(core.loop().make_timer([this] { step(); })) {
+      timer_(core.loop().make_timer([this] { step(); })),
+      closing_timer_(core.loop().make_timer([this] { close_if_stuck(); })) {
   SG_CHECK(!options_.waits && !options_.needs_leave);
 }
 
@@ -51,8 +55,15 @@ void StripedConsumer::make_room(int64_t cost) {
 
 void StripedConsumer::confirm(const roundlog::SavedCursor& cursor) {
   ++confirms_;
+  save(cursor);
+}
+
+void StripedConsumer::save(const roundlog::SavedCursor& cursor) {
   const Position& at = cursor.progress.position;
-  save_in_head({{}, Blob(pack(HeadState{at, cursor.state, read_set_before(at)})), cursor.is_bare});
+  HeadState state{at, cursor.state, read_set_before(at)};
+  if (break_ && (at == position_ || break_->has_lost_cursor))
+    state = {break_->next, break_->has_lost_cursor ? Blob() : cursor.state, break_->set_before};
+  save_in_head({{}, Blob(pack(state)), cursor.is_bare});
 }
 
 uint64_t StripedConsumer::read_set_before(const Position& at) const {
@@ -68,12 +79,21 @@ void StripedConsumer::save_in_head(const roundlog::SavedCursor& cursor) {
 
 void StripedConsumer::step() {
   follow_head();
-  for (uint32_t i = 0; i < substreams_.size() && failure_.empty(); ++i) tend(i);
+  for (uint32_t i = 0; i < substreams_.size() && failure_.empty() && !break_; ++i) tend(i);
   merge();
   if (!failure_.empty()) {
     substreams_.clear();
+    closer_.reset();
     request_.reset();
+  } else if (break_) {
+    // Only a save shows that no newer consumer has discarded or deleted what is missing.
+    if (saving_.empty()) status_.undecodable = describe(*break_);
+    status_.served = true;
+    substreams_.clear();
   } else if (status_.start) {
+    if (closer_ && closer_->failure().empty() && closer_->status().state == ProducerCore::State::kOpen &&
+        !std::exchange(is_told_to_close_, true))
+      closer_->finish(ProducerCore::Ending::kClose);
     status_.served |=
         std::ranges::all_of(substreams_, [](const Substream& each) { return each.core->status().served; }) &&
         !substreams_.empty();
@@ -117,25 +137,23 @@ void StripedConsumer::on_found(const wire::Response& answer) {
     status_.served = true;
     return;
   }
-  // Sets without rounds start where the next one does.
-  const auto later = std::ranges::upper_bound(
-      sets_, position_, {}, [](const StripeSet& set) { return place_of(set).striping.start; });
-  if (later == sets_.begin() || !is_whole(later[-1])) {
-    return fail(
-        fmt::format("its substreams from round {} are gone: a newer consumer has read them, it is being "
-                    "deleted, or `recover` has lost them",
-                    position_.round));
+  const uint64_t before = read_set_before(position_);
+  // Sets without rounds start where the next one does, so the last counts.
+  const auto latest_first = sets_ | std::views::reverse;
+  const auto found = std::ranges::find_if(latest_first, [&](const StripeSet& set) {
+    const SubstreamPlace& place = place_of(set);
+    return position_ >= place.striping.start && set_before(place, position_) == before;
+  });
+  if (found == latest_first.end()) {
+    const SubstreamPlace first = sets_.empty() ? SubstreamPlace() : place_of(sets_.front());
+    return stop_at({first.striping.start, first.follows, /*has_lost_cursor=*/true});
   }
-  const SubstreamPlace& place = place_of(later[-1]);
-  const bool is_same = set_ && set_->set_id == place.set_id;
-  if (set_before(place, position_) != read_set_before(position_) ||
-      (is_same && later != sets_.end() && !merger_)) {
-    return fail(
-        fmt::format("what it holds from round {} on doesn't follow the rounds before, as when `recover` has "
-                    "joined two histories of it",
-                    position_.round));
+  const SubstreamPlace& place = place_of(*found);
+  if (set_ && set_->set_id == place.set_id) {
+    if (const SubstreamPlace* const next = next_set(); next != nullptr && !merger_)
+      stop_at({next->striping.start, next->follows});
+    return;
   }
-  if (is_same) return;
   set_ = read_sets_[place.striping.start] = place;
   while (read_sets_.size() > 1 && std::next(read_sets_.begin())->first <= status_.saved.progress.position)
     read_sets_.erase(read_sets_.begin());
@@ -150,8 +168,64 @@ void StripedConsumer::on_found(const wire::Response& answer) {
   wants_sets_ = place.striping.position(position_.round) != position_;
   if (!wants_sets_) merger_.emplace(*model_, place.striping, position_);
   status_.served |= wants_sets_;
-  for (const StreamRecord& record : later[-1]) substreams_.push_back({record});
+  for (const StreamRecord& record : *found) substreams_.push_back({record});
   for (uint32_t i = 0; i < substreams_.size(); ++i) open(i);
+  if (next_set() != nullptr) closing_timer_->set(core_.loop().now() + kCloseAfter);
+}
+
+const SubstreamPlace* StripedConsumer::next_set() const {
+  const auto next =
+      std::ranges::upper_bound(sets_, set_->set, {}, [](const StripeSet& set) { return place_of(set).set; });
+  return next != sets_.end() ? &place_of(*next) : nullptr;
+}
+
+void StripedConsumer::stop_at(const Break& found) {
+  break_ = found;
+  merger_.reset();
+  save(cursor_in_head(last_cursor_));
+  wake();
+}
+
+std::string StripedConsumer::describe(const Break& found) const {
+  if (found.has_lost_cursor) {
+    return fmt::format(
+        "`recover` has lost its cursor, unless it is being deleted; open it again to go on from round {}, "
+        "with an empty state",
+        found.next.round);
+  }
+  return fmt::format(
+      "`recover` has lost its rounds from {} on, or kept others; confirm all that was read, and open it "
+      "again to go on from round {}",
+      position_.round, found.next.round);
+}
+
+StripedConsumer::Break StripedConsumer::break_after_discarded() const {
+  const Striping& striping = set_->striping;
+  Round round = position_.round;
+  for (uint32_t i = 0; i < substreams_.size(); ++i) {
+    const Round kept_from = substreams_[i].core->status().start->round;
+    const uint64_t stripe = striping.stripe_at(i, kept_from);
+    round = std::max(round, striping.begin(stripe - std::min<uint64_t>(stripe, striping.substreams)));
+    // Without a state, only a whole shot has its observables.
+    const Round step = striping.cuts_shots() ? options_.windowing.core : striping.shot_length;
+    round += (step - (round - striping.start.round) % step) % step;
+    while (striping.trim_point(i, round).round < kept_from) round += step;
+  }
+  const SubstreamPlace* const next = next_set();
+  if (next != nullptr && round >= next->striping.start.round)
+    return {next->striping.start, next->follows, true};
+  return {striping.position(round), set_->set_id, true};
+}
+
+void StripedConsumer::close_if_stuck() {
+  if (!merger_ || !failure_.empty() || next_set() == nullptr) return closer_.reset();
+  closing_timer_->set(core_.loop().now() + kCloseAfter);
+  if (std::exchange(stuck_at_, position_) != position_ || credit_ <= 0) return;
+  if (closer_ && closer_->failure().empty() && closer_->status().state != ProducerCore::State::kClosed)
+    return;
+  is_told_to_close_ = false;
+  closer_.reset();
+  closer_ = std::make_unique<ProducerCore>(core_, substreams_[merger_->awaited()].record, [this] { wake(); });
 }
 
 void StripedConsumer::open(uint32_t index) {
@@ -214,10 +288,9 @@ void StripedConsumer::merge() try {
     Substream& substream = substreams_[index];
     if (!substream.is_reading) return;
     const Status& part = substream.core->status();
-    if (*part.start > set_->striping.trim_point(index, position_.round)) {
-      throw Error(
-          "rounds from {} on are discarded: a newer consumer has read them, or `recover` has lost the cursor",
-          position_.round);
+    if (part.start->round > set_->striping.trim_point(index, position_.round).round) {
+      if (std::ranges::all_of(substreams_, &Substream::is_reading)) stop_at(break_after_discarded());
+      return;
     }
     if (substream.unmerged.empty() && !part.ended) {
       status_.undecodable = part.undecodable;

@@ -2,6 +2,7 @@
 
 #include "catalog/stripe_sets.h"
 #include "client/core/consumer_core.h"
+#include "client/core/producer_core.h"
 #include "stripes/merger.h"
 
 namespace seamgrid {
@@ -14,6 +15,9 @@ roundlog::SavedCursor cursor_in_head(const roundlog::SavedCursor& of_head);
 ///
 /// The head has the one cursor that counts, and claiming that is the fence. The substreams' cursors only let
 /// the nodes discard rounds, and never pass what the head has saved.
+///
+/// `recover` can leave a *break*: rounds are missing, or the cursor is one that the sets don't fit. The
+/// consumer stops there and says so, as `undecodable`. A cursor at the break is saved as one past it.
 class StripedConsumer {
  public:
   using Status = ConsumerCore::Status;
@@ -41,15 +45,31 @@ class StripedConsumer {
     uint64_t awaited_save = 0;
   };
 
+  struct Break {
+    Position next;  ///< Where the next consumer goes on.
+    uint64_t set_before = 0;
+    /// The cursor isn't of this history, or is an old one. So its state is dropped, wherever it is.
+    bool has_lost_cursor = false;
+  };
+
   /// Has `step` called soon. No substream may be destroyed from inside its own callback.
   void wake() { timer_->set(core_.loop().now()); }
   void step();
   void follow_head();
   /// See `set_before`, for a position from the saved cursor up to the last correction.
   uint64_t read_set_before(const Position& at) const;
+  void save(const roundlog::SavedCursor& cursor);
   void save_in_head(const roundlog::SavedCursor& cursor);
   void find();
   void on_found(const wire::Response& answer);
+  /// The set after the one that it reads, or null.
+  const SubstreamPlace* next_set() const;
+  void stop_at(const Break& found);
+  std::string describe(const Break& found) const;
+  /// For a set of which the nodes have discarded rounds that the cursor hasn't passed.
+  Break break_after_discarded() const;
+  /// A set that another follows was closed, but `recover` may have brought back a copy from before that.
+  void close_if_stuck();
   void open(uint32_t index);
   void tend(uint32_t index);
   void merge();
@@ -79,11 +99,16 @@ class StripedConsumer {
   bool wants_sets_ = true;
   Time next_find_;
   Duration find_wait_{};
+  std::optional<Break> break_;
+  std::optional<Position> stuck_at_;  ///< `position_` at the last `close_if_stuck`.
+  std::unique_ptr<ProducerCore> closer_;
+  bool is_told_to_close_ = false;
   Status status_;
   std::string failure_;
   Pending request_;
   Pending deletion_;
   const std::unique_ptr<Timer> timer_;
+  const std::unique_ptr<Timer> closing_timer_;
 };
 
 }  // namespace seamgrid

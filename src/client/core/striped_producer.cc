@@ -76,7 +76,7 @@ void StripedProducer::on_found(const wire::Response& answer) {
   if (!answer.stream || answer.stream->token != head_.token) return fail(std::string(StreamEnd::kDeleted));
   const std::optional<SubstreamPlace> last =
       answer.sets.empty() ? std::nullopt : answer.sets.back().front().place;
-  const bool has_news = last && (!set_ || last->set != set_->set);
+  const bool has_news = last && (!set_ || last->set_id != set_->set_id);
   if (!has_news) {
     if (!obstacle_.empty()) return fail(obstacle_);
     return add_set(sent_until_);
@@ -84,7 +84,6 @@ void StripedProducer::on_found(const wire::Response& answer) {
   const bool is_own = last->set_id == added_id_;
   // Only one that has yet to open may close another's set. So of any that race, one is left.
   if (!is_own && status_.state != State::kOpening) return fail(std::string(kFenced));
-  if (!is_whole(answer.sets.back())) return fail("some of its substreams are lost; delete it");
   use(answer.sets.back(), is_own ? Stage::kOpening : Stage::kClosing);
 }
 
@@ -151,6 +150,7 @@ void StripedProducer::add_set(const Position& start) try {
       .head_token = head_.token,
       .set = set_ ? set_->set + 1 : 0,
       .set_id = added_id_,
+      .previous = set_ ? set_->set_id : 0,
       .follows = set_ ? set_before(*set_, start) : 0,
       .is_end = closes_,
       .striping = Striping::of(*options_.model, shot_length_, head_.substreams, start, options_.least_width)};

@@ -43,11 +43,9 @@ const JobProgress* KnownCounts::progress(RunTag run) const {
   return runs_.contains(run) ? &runs_.at(run).progress : nullptr;
 }
 
-std::map<uint32_t, Round> KnownCounts::cursors(RunTag run) const {
-  std::map<uint32_t, Round> rounds;
-  if (!runs_.contains(run)) return rounds;
-  for (const auto& [index, stream] : runs_.at(run).streams) rounds[index] = stream.round;
-  return rounds;
+const std::map<uint32_t, StreamSighting>& KnownCounts::cursors(RunTag run) const {
+  static const std::map<uint32_t, StreamSighting> none;
+  return runs_.contains(run) ? runs_.at(run).streams : none;
 }
 
 bool KnownCounts::is_done(RunTag run, uint32_t stream) const {

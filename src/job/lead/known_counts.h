@@ -18,8 +18,8 @@ class KnownCounts {
 
   /// Null if it knows nothing of the run.
   const JobProgress* progress(RunTag run) const;
-  /// The rounds of the run's cursors, by index.
-  std::map<uint32_t, Round> cursors(RunTag run) const;
+  /// By index.
+  const std::map<uint32_t, StreamSighting>& cursors(RunTag run) const;
   bool is_done(RunTag run, uint32_t stream) const;
   /// Fills in the reply's `runs` and `has_more`: for each run in `heard`, the changes after that number which
   /// the reply's lead hasn't told itself, as far as they fit.

@@ -40,7 +40,7 @@ std::optional<Client::Ends> JobStream::attempt_bid(const Open& open) {
 
 bool JobStream::on_stripe_message(NodeId from, StripeMail::Message message) {
   const auto* const word = std::get_if<JoinerWord>(&message);
-  word != nullptr ? outbox_->on_word(from, *word, workers_.now()) : outbox_->on_end();
+  word != nullptr ? outbox_->on_word(from, *word) : outbox_->on_end();
   return outbox_->verdict() != Outbox::Verdict::kGoOn;
 }
 
@@ -166,10 +166,9 @@ bool JobStream::heed_joiner(bool is_saved) {
   if (verdict == kFinish && checker().end_comparisons()) {
     note(workers_.now());
     finish("");
-  } else if (verdict == kReadAgain || verdict == kStartOver) {
-    is_lost_ = verdict == kStartOver;
-    reads_again_ = verdict == kReadAgain;
-    if (reads_again_) own_baton_ = spare_baton();
+  } else if (verdict == kReadAgain) {
+    reads_again_ = true;
+    own_baton_ = spare_baton();
     drop();
   } else if (const Round needed = outbox_->needed_from();
              is_saved && std::exchange(trimmed_to_, needed) != needed) {

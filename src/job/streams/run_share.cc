@@ -236,7 +236,7 @@ void RunShare::on_stripe_mail(NodeId from, const StripeMail& mail) {
     if (const auto* word = std::get_if<JoinerWord>(&mail.message); word && word->wanted.size() != count)
       throw Error("a joiner's word has other substreams than the plan");
     if (const auto* word = std::get_if<JoinerWord>(&mail.message))
-      joiners_clocks_[mail.head].on_word(*word, ticker_.now());
+      joiners_words_[mail.head].on_word(*word, ticker_.now());
     heads_words_[mail.head] = {from, mail.message};
   }
   std::vector<std::shared_ptr<Held>> readers;
@@ -295,9 +295,17 @@ std::map<uint32_t, std::string> RunShare::failures() const {
   return reasons;
 }
 
-std::set<StreamId> RunShare::lost_streams() const {
+std::set<StreamId> RunShare::lost_streams(const std::map<uint32_t, StreamSighting>& cursors) const {
   const std::lock_guard lock(mutex_);
-  return lost_;
+  std::set<StreamId> lost = lost_;
+  for (const auto& [head, words] : joiners_words_) {
+    const Striping& striping = *run_->streams[head].plan.striping;
+    for (uint32_t i = 0; i < striping.substreams; ++i) {
+      const auto found = cursors.find(run_->places[head].first_substream + i);
+      if (found != cursors.end() && words.strands(striping, i, found->second)) lost.insert(found->second.id);
+    }
+  }
+  return lost;
 }
 
 std::map<std::string, std::string> RunShare::lacks_of_room() const {
@@ -350,8 +358,9 @@ std::optional<RunClock> RunShare::clock_of(uint32_t index) {
   if (!clock_ || !plan.entry.rate) return clock_;
   const RunClock own = clock_->staggered(run_->stagger(index));
   if (!plan.striping) return own;
-  const JoinersClock& joiners = joiners_clocks_[run_->places[index].head];
-  if (plan.substream && !joiners.is_known() && ticker_.now() < clock_known_at_ + JoinersClock::kLongestWait)
+  const JoinersWords& joiners = joiners_words_[run_->places[index].head];
+  if (plan.substream && !joiners.tell_the_clock() &&
+      ticker_.now() < clock_known_at_ + JoinersWords::kLongestWait)
     return std::nullopt;
   return joiners.correct(own);
 }

@@ -6,7 +6,7 @@
 #include "job/streams/share.h"
 #include "job/streams/shared_threads.h"
 #include "job/streams/stream_access.h"
-#include "job/stripes/joiners_clock.h"
+#include "job/stripes/joiners_words.h"
 #include "runtime/alarms.h"
 #include "sweep/check/reference_sampler.h"
 
@@ -38,7 +38,7 @@ class RunShare : public Share {
   bool lacks_counts(Time now) const override;
   double least_age(uint32_t stream, Round cursor) const override;
   std::map<uint32_t, std::string> failures() const override;
-  std::set<StreamId> lost_streams() const override;
+  std::set<StreamId> lost_streams(const std::map<uint32_t, StreamSighting>& cursors) const override;
   std::map<std::string, std::string> lacks_of_room() const override;
   uint32_t open_streams() const override;
   StreamsPace take_pace() override;
@@ -128,7 +128,7 @@ class RunShare : public Share {
   SendStripeMail send_stripe_mail_;
   /// By head, the last word or the end that was told, and by whom. A substream that comes here starts by it.
   std::map<uint32_t, std::pair<NodeId, StripeMail::Message>> heads_words_;
-  std::map<uint32_t, JoinersClock> joiners_clocks_;  ///< By head.
+  std::map<uint32_t, JoinersWords> joiners_words_;  ///< By head.
   bool is_hurrying_ = false;
 
   std::optional<ReferenceSampler> sampler_;  ///< None on a loop, since it goes by CPU time.

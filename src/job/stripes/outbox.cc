@@ -1,7 +1,6 @@
 #include "job/stripes/outbox.h"
 
 #include "base/error.h"
-#include "job/policy.h"
 
 namespace seamgrid {
 namespace {
@@ -25,21 +24,16 @@ Round Outbox::start(const StripeLayout& layout, Round cursor, std::optional<Roun
   return next_;
 }
 
-void Outbox::on_word(NodeId from, const JoinerWord& word, Time now) {
+void Outbox::on_word(NodeId from, const JoinerWord& word) {
   const std::lock_guard lock(mutex_);
   if (!layout_) {
     heard_ = {from, word};
   } else if (layout_->next_round_of(substream_, word.saved) >= needed_from_) {
     follow({from, word});
-  } else if (!outdated_since_) {
-    outdated_since_ = now;  // Most likely from a joiner that has yet to find that it is fenced.
-  } else if (now > *outdated_since_ + JobPolicy::kLongestOutdatedJoiner && verdict_ == Verdict::kGoOn) {
-    verdict_ = Verdict::kStartOver;
   }
 }
 
 void Outbox::follow(Heard heard) {
-  outdated_since_.reset();
   needed_from_ = layout_->next_round_of(substream_, heard.word.saved);
   while (!kept_.empty() && kept_.front().end() <= needed_from_) kept_.pop_front();
   kept_from_ = std::clamp(needed_from_, kept_from_, next_);

@@ -17,13 +17,13 @@ class Outbox {
   enum class Verdict : uint8_t {
     kGoOn,
     kReadAgain,  ///< The joiner lacks rounds from before this spell's first, which the substream still has.
-    kStartOver,  ///< Joiners have long wanted rounds that it has discarded, as after `recover`.
     kFinish,     ///< The head is done.
   };
 
   Outbox(uint32_t substream, SendStripeMessage send) : substream_(substream), send_(std::move(send)) {}
 
-  void on_word(NodeId from, const JoinerWord& word, Time now);
+  /// One from before the substream's cursor is ignored. See `JoinersWords::strands`.
+  void on_word(NodeId from, const JoinerWord& word);
   void on_end();
 
   /// Returns the round from which to read. The substream's cursor lets it correct from round `cursor` on, and
@@ -68,7 +68,6 @@ class Outbox {
   Round acknowledged_ = 0;
   std::string failure_;
   Verdict verdict_ = Verdict::kGoOn;
-  std::optional<Time> outdated_since_;  ///< All words since then have been from before `needed_from_`.
 };
 
 }  // namespace seamgrid
