@@ -12,19 +12,19 @@ def memory(rounds):
     )
 
 
+def open_producer(cluster):
+    return cluster.open_producer(
+        "s", memory(9), rounds_per_shot=seamgrid.ENDLESS, core=10, buffer=5, substreams=4
+    )
+
+
 def add_shot(midway=lambda: None):
-    with (
-        seamgrid.Cluster(lab.file) as cluster,
-        cluster.open_producer(
-            "s", memory(9), rounds_per_shot=seamgrid.ENDLESS, core=10, buffer=5, substreams=4
-        ) as producer,
-    ):
+    with seamgrid.Cluster(lab.file) as cluster, open_producer(cluster) as producer:
         producer.append(events[:4000])
         producer.flush(60)
         saved = producer.acknowledged
         midway()
         producer.end_shot(events[4000:])
-        producer.seal(60)  # By then the next set is there.
     return saved
 
 
@@ -38,6 +38,8 @@ def read_shot(consumer):
 
 events = memory(3000).compile_detector_sampler(seed=1).sample(1)[0]
 backed_up = add_shot(midway=lambda: back_up(lab, cells(lab, "s")[1]))
+with seamgrid.Cluster(lab.file) as cluster:
+    assert open_producer(cluster).position.shot == 1
 restore(lab, cells(lab, "s")[1])
 add_shot()
 with seamgrid.Cluster(lab.file) as cluster:
