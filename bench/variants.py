@@ -80,6 +80,12 @@ def with_erasure(circuit: stim.Circuit, p: float) -> stim.Circuit:
     return result
 
 
+def with_false_alarms(circuit: stim.Circuit, p_false: float, p_each: float) -> stim.Circuit:
+    """As `with_erasure`, with the chance of a herald alone, and of one with each of X, Y and Z."""
+    channel = f"HERALDED_PAULI_CHANNEL_1({p_false}, {p_each}, {p_each}, {p_each})"
+    return stim.Circuit(str(with_erasure(circuit, 0.5)).replace("HERALDED_ERASE(0.5)", channel))
+
+
 def without_coordinates(circuit: stim.Circuit) -> stim.Circuit:
     return stim.Circuit(re.sub(r"DETECTOR\(.*?\)", "DETECTOR", str(circuit)))
 

@@ -38,7 +38,10 @@ class Model:
             }
             for edge in self.weights
         }
-        self.has_version_8 = bool(self.hubs) or any(self.heralds_of.values())
+        least = min(
+            (offer for offers in self.heralds_of.values() for offer in offers.values()), default=math.inf
+        )
+        self.has_version_8 = bool(self.hubs) or (least - 2) * graph.scale <= 30 * 1024 * math.log(16)
         self.has_erasures = self.has_version_8 and HERALDS in graph.parts
 
     def heralded(self, heralds: set[Edge], most: int = 100) -> set[Edge]:

@@ -30,6 +30,7 @@ class Graph:
     # For the guides: heralds alone, A, B, and both.
     start_weights: dict[Ends, list[int]] = field(default_factory=dict)
     offers: dict[Ends, dict[Ends, int]] = field(default_factory=dict)  # By edge and backer, if they lower it.
+    scale: int = field(default=1, compare=False)
     window: tuple[int, int] = field(default=(0, 0), compare=False)
     rivals: list[tuple[Ends, int, frozenset[int]]] = field(
         default_factory=list, compare=False
@@ -316,6 +317,14 @@ def add_guidance(graph: Graph, errors: list[Error], chances: dict[Ends, float], 
         }
 
 
+def unguide_random_edges(graph: Graph, errors: list[Error]) -> None:
+    for edge in graph.start_weights:
+        lone = combined([p for p, pieces in errors if pieces == [edge]])
+        if lone and graph.edges[edge][0] == weight(lone, graph.scale) == 2:
+            graph.start_weights[edge] = [2] * 4
+            graph.offers[edge] = dict.fromkeys(graph.offers[edge], 100)
+
+
 def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> None:
     coordinates = list(dem.get_detector_coordinates().values())
     axes = [
@@ -341,7 +350,7 @@ def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> N
     graph.order = sorted(graph.edges, key=key)
 
 
-def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
+def compile_graph(dem: stim.DetectorErrorModel, merges_dead_checks: bool = False) -> Graph:
     errors: list[Error] = []
     by_set: dict[Ends, dict[frozenset[int], list[float]]] = defaultdict(lambda: defaultdict(list))
     for error in dem.flattened():
@@ -380,7 +389,10 @@ def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
     errors = [(p, [edge for edge in pieces if edge not in graph.absent]) for p, pieces in errors if p]
     graph.parts = find_parts(graph, errors, counted)
     graph.tangled = {part for part in (A, B) if is_tangled(part, graph, errors, chances, counted)}
+    graph.scale = scale
     add_guidance(graph, errors, chances, scale)
+    if merges_dead_checks:
+        unguide_random_edges(graph, errors)
     add_order(dem, graph, time)
     graph.window = window(graph)
     return graph

@@ -44,10 +44,31 @@ These are the default rule's errors in the same 20,000 shots, at distance 5, 0.3
 | 37 | 243 | 247 | 250 | 222 | 178 |
 | 17 | 409 | 460 | 494 | 395 | 305 |
 
-Two costs remain. The trials of `ensemble` know no bundles, so they can undo the gain: with an ancilla that is depolarized after every gate, 534 errors for the default's 265 at distance 5 (0.4.0: 575), and 244 for 184 at distance 7.
-Skipping them beside a lost qubit wasn't built, since at distance 11 they gave 41 for 66 on one circuit and cost 4% at most on three others.
-And a qubit whose only error at ½ is Y ties its two dead edges together, which merging forgets: 300 errors for 0.4.0's 268 on one such circuit, and 137 for 142 on another.
+That cure left two costs. `ensemble` undid the gain, and a qubit whose only error at ½ is Y made up to 18% more errors than under 0.4.0. We first blamed the trials for knowing no bundles, and thought of skipping them.
+The cause of both was in the compiler. Its start weights and offers take an edge's errors to exclude each other, so a lost qubit and one with only Y errors got the same arrays. Yet the first one's two edges are independent, and the second one's always happen together.
+Keeping every dead edge free was right for the first, and the model's offers, which `ensemble` still took, for the second.
 
-**What wasn't deleted.** Matching by costs without bundles is still the rule of stored streams, of soft leaks, of programs and of checks that are only nearly dead. Bundles are a layer on it.
+So the compiler now notes the edges that are random by their own errors, and version 8 gives those no guidance. Dead loops make their offers again, and the bundles' special case is gone. Errors in the same shots, as before but with another seed:
+
+| Circuit | Default: 0.4.0's rule | All dead edges free | **Now** | `ensemble`: 0.4.0's rule | All dead edges free | **Now** |
+|---|---|---|---|---|---|---|
+| Qubit 27 lost, check 26 dead | 768 | 644 | 644 | 772 | 766 | 640 |
+| Only Y errors on 27, check 26 dead | 552 | 654 | 551 | 398 | 405 | 397 |
+| Only Y errors on 27, check 37 dead | 215 | 205 | 187 | 159 | 156 | 160 |
+| Ancilla 28 depolarized after every gate | 1,043 | 460 | 460 | 1,096 | 1,030 | 444 |
+| Such an ancilla at distance 7 | 284 | 162 | 162 | 256 | 236 | 129 |
+| A lost qubit and a dead check at distance 11 | 66 | 65 | 65 | 48 | 45 | 40 |
+
+Over 25 such circuits the default rule is at most 5% above 0.4.0's (61 errors for 58, with no lost qubit), and `ensemble` 1%. Not merging the tied edges at all was worse on one: 293 for 187.
+
+**What wasn't deleted.** A client finds a stored stream's model by compiling its text as each release did, and must then give that release's edges. So these stay:
+
+| Special case | Who needs it |
+|---|---|
+| `has_dead_check`, `FreePaths` and version 6 | 0.4.0's streams with dead checks. Also checks that are only nearly dead, soft input and programs, which have no version 8. |
+| `weight_by_costs` | The same, and `matching`. Bundles are a layer on it. |
+| `trials_vote` | 0.4.0's `ensemble` beside a dead check, and today's. |
+| `has_leak` and widened windows | Soft streams, whose leaks are in the shifts and not in the model. |
+| `outweigh_trials` | No stored stream. But a repetition code's trials would undo its bundles. |
 
 **Limits.** Gaps and the trials of `ensemble` know no bundles. An edge that leaves the window is in none. The reference shares `bundles.cc` with the kernel, as it shares the matcher.

@@ -86,7 +86,8 @@ class Bundler {
       const auto [low, high] = std::minmax({merged.root(a), merged.root(b)});
       if (low == high && at(edge).observables == 0) {
         bundle_of(edge) = kLoop;
-        out_.backers.push_back({edge, at(edge).part, /*replaces_own=*/true, 0, 0});
+        // A qubit with only Y errors has a dead edge in each part, and each must free the other.
+        if (!is_dead(at(edge))) out_.backers.push_back({edge, at(edge).part, /*replaces_own=*/true, 0, 0});
       } else {
         parallel[{low, high, at(edge).observables, static_cast<uint32_t>(at(edge).part)}].push_back(edge);
       }
@@ -124,7 +125,7 @@ class Bundler {
   }
 
   void sum_shared_chances(SlabEdge edge) {
-    if (bundle_of(edge) == kLoop) return keep_free(edge);
+    if (bundle_of(edge) == kLoop) return;
     for (const Backer& backer : kinds_[edge.round].backers_of(edge.edge)) {
       const int64_t round = int64_t{edge.round} + backer.round_offset;
       if (!kinds_.has(round) || backer.edge >= kinds_[round].first_absent()) continue;
@@ -138,15 +139,6 @@ class Bundler {
         shared_[its == kAlone ? other : bundles_[its][0]][lead_of(edge)] += shared;
       }
     }
-  }
-
-  /// A dead qubit's edges in A and B back each other. So each starts dear under a guide, and as a loop the
-  /// other makes no offer that would free it.
-  void keep_free(SlabEdge loop) {
-    const GuidedWeights& starts = kinds_[loop.round].guided_weights[loop.edge];
-    if (!is_dead(at(loop)) || std::ranges::max(starts) == starts[0]) return;
-    GuidedWeights& guided = out_.leads[add_lead({&loop, 1})].guided;
-    guided.fill(guided[0]);
   }
 
   /// No result can speak against an error whose other piece is a loop.

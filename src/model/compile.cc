@@ -100,7 +100,7 @@ uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets, Edition
 /// A model of version 2, and the windows that it should get.
 struct Draft : NoisyModel {
   Windowing windowing;
-  uint64_t scale = 1;  ///< Of its weights.
+  ErasureFacts facts;
 };
 
 Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
@@ -134,7 +134,7 @@ Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
       default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables));
   return {{model, std::move(noise)},
           windowing_for_unknown_observables(model, sample.dem.mechanisms, sample.layers),
-          kinds.scale};
+          {kinds.scale, std::move(kinds.random_edges)}};
 }
 
 /// Nothing past a limit.
@@ -202,12 +202,12 @@ NoisyModel compile_named(std::string_view text, std::string_view source_name, Wa
   try {
     Draft draft = compile(text, wanted);
     const Windowing windowing = draft.windowing;
-    const uint64_t scale = draft.scale;
+    const ErasureFacts facts = std::move(draft.facts);
     NoisyModel compiled = std::move(draft);
     const bool changes_windows = windowing != compiled.model.windowing();
     Model model = matched_if_needed(compiled.model);
     if (changes_windows) model = model.with_windowing(windowing).with_former(model);
-    compiled.model = with_erasures_if_needed(revised_if_needed(model), scale);
+    compiled.model = with_erasures_if_needed(revised_if_needed(model), facts);
     return compiled;
   } catch (const Error& error) {
     throw Error("{}: {}", source_name, error.what());

@@ -15,9 +15,14 @@ namespace seamgrid {
 /// before anything pairs.
 constexpr Weight kErasedOffer = 6;
 
+/// What the compiler knows of a model, and its arrays don't show.
+struct ErasureFacts {
+  uint64_t scale = 1;                                ///< Of its weights.
+  std::vector<std::vector<EdgeIndex>> random_edges;  ///< As in `Kinds`.
+};
+
 /// Such a model gets kErasureVersion, with itself as its `former`. Any other is returned as it is.
-/// `scale` is that of its weights, which a model with a dead check keeps.
-Model with_erasures_if_needed(const Model& model, uint64_t scale);
+Model with_erasures_if_needed(const Model& model, const ErasureFacts& facts);
 
 inline bool hubs_pair(const Model& model) { return model.version() == kErasureVersion; }
 inline bool has_erasures(const Model& model) {

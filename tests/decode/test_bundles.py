@@ -7,6 +7,7 @@ import pytest
 import stim
 
 from harness import seamgrid
+from seamgrid import Decoder
 from seamgrid.circuits import error_model
 from variants import memory
 
@@ -29,10 +30,10 @@ def stretches() -> stim.Circuit:
     return code[:at] + (killed(well, "17 19 28 36") * 6 + well * 14) * 4 + code[at + 1 :]
 
 
-def dead_qubit() -> stim.Circuit:
+def dead_qubit(noise: str = "DEPOLARIZE1(0.75)") -> stim.Circuit:
     """A data qubit is lost, and a check beside it is dead."""
     code = str(killed(memory(5, 0.003, rounds=20), "26"))
-    return stim.Circuit(code.replace("MR ", "DEPOLARIZE1(0.75) 27\nMR "))
+    return stim.Circuit(code.replace("MR ", f"{noise} 27\nMR "))
 
 
 def predict(folder: Path, *flags: object) -> str:
@@ -49,8 +50,9 @@ def predict(folder: Path, *flags: object) -> str:
         (stretches(), (0, 0), 0.9),
         (stretches(), (15, 12), 0.9),
         (dead_qubit(), (0, 0), 1),
+        (dead_qubit("Y_ERROR(0.5)"), (0, 0), 1.1),
     ],
-    ids=["end checks", "end checks in windows", "stretches", "stretches in windows", "qubit"],
+    ids=["end checks", "end checks in windows", "stretches", "stretches in windows", "qubit", "only Y"],
 )
 def test_errors_beside_correlated_pymatchings(
     tmp_path: Path, circuit: stim.Circuit, window: tuple[int, int], most: float
@@ -74,3 +76,18 @@ def test_errors_beside_correlated_pymatchings(
     for name, way in {"own": [], "wanted": ["--reference"]}.items():
         predict(tmp_path, *flags, *way, "--edges_out", tmp_path / name)
     assert (tmp_path / "own").read_text() == (tmp_path / "wanted").read_text()
+
+
+def errors_of(circuit: stim.Circuit, rule: str, model: stim.Circuit | None = None) -> int:
+    events, flips = circuit.compile_detector_sampler(seed=1).sample(8000, separate_observables=True)
+    return int((Decoder(model or circuit, rule=rule).decode_batch(events) != flips).sum())
+
+
+def test_ensemble_keeps_its_gain_beside_a_lost_qubit() -> None:
+    assert 200 < errors_of(dead_qubit(), "ensemble") < 1.05 * errors_of(dead_qubit(), "correlated")
+
+
+def test_a_qubit_with_only_y_errors_is_not_taken_for_a_lost_one() -> None:
+    """Its edges in A and B happen together, which is evidence."""
+    only_y = dead_qubit("Y_ERROR(0.5)")
+    assert 200 < errors_of(only_y, "correlated") < 0.92 * errors_of(only_y, "correlated", dead_qubit())

@@ -13,6 +13,7 @@ from seamgrid import Decoder, Error
 from seamgrid._core import deciding_version
 from seamgrid.circuits import error_model, modular_memory
 from seamgrid.sinter import decoders
+from variants import memory, with_false_alarms
 
 
 def links(distance: int, every: int, loss: float, rounds: int = 13, **more: object) -> stim.Circuit:
@@ -94,6 +95,14 @@ def test_only_models_with_hubs_or_heralds_have_the_new_version() -> None:
         for name in ("seamgrid-correlated-2", "seamgrid-correlated-6"):
             with pytest.raises(Error, match="end its name in -8"):
                 decoders()[name].compile_decoder_for_dem(dem=error_model(circuit))
+
+
+@pytest.mark.parametrize(("false_alarms", "version"), [(0.05, 2), (0.01, 8)])
+def test_heralds_that_are_mostly_false_alarms_keep_the_earlier_version(
+    false_alarms: float, version: int
+) -> None:
+    model = Decoder(with_false_alarms(memory(5, 0.004), false_alarms, 0.001)).model
+    assert deciding_version("correlated", model._compiled) == version
 
 
 def test_without_correlations_matching_finds_pymatchings_weight() -> None:

@@ -61,6 +61,17 @@ class KindBuilder {
     kind.defect_chances = defect_chances(round);
   }
 
+  std::vector<EdgeIndex> random_edges(uint32_t round, const KindArrays& kind) const {
+    const uint32_t first = graph_.first_edge[layers_.starts[round]];
+    std::vector<EdgeIndex> found;
+    for (EdgeIndex e = 0; e < kind.guided_weights.size(); e++) {
+      if (kind.edges[e].weight != kMinWeight) continue;
+      const double lone = weighted_.lone_chances[order_.edges[first + e]];
+      if (lone > 0 && weighted_.scale.weight(lone) == kMinWeight) found.push_back(e);
+    }
+    return found;
+  }
+
  private:
   void add_vertices(uint32_t round, KindArrays& kind) const {
     const uint32_t start = layers_.starts[round];
@@ -165,6 +176,7 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
     if (same == end) {
       same = by_checksum.emplace(sum, kinds.distinct.size());
       builder.add_hints(round, kind);
+      kinds.random_edges.push_back(builder.random_edges(round, kind));
       kinds.distinct.push_back(std::move(kind));
     }
     kinds.of_round.push_back(same->second);

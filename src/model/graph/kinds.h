@@ -11,6 +11,8 @@ struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
   ModelTraits traits;
+  /// By kind: the edges that weigh kMinWeight even without the errors that they share.
+  std::vector<std::vector<EdgeIndex>> random_edges;
   uint64_t scale = 1;          ///< Of the weights.
   std::vector<bool> is_split;  ///< By edge of the graph.
   /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
