@@ -18,6 +18,9 @@ With one wiped and one dead node of three there is no quorum. On real nodes, a c
 The price is about 400 lines that know etcd's formats: bbolt's tree, and the few requests that our gateway makes. An unknown format or condition is an error, and `recover` then warns and goes by the saved copies.
 `RealEtcd.ItsLogAndAnEarlierStoreGiveWhatItServed` gives a real etcd 700 random transactions, with a compaction and alarms. It then puts back a store from 400 transactions earlier, and the replay must give each key, value and revision that etcd served.
 
+**What a tester found.** With two clients opening and deleting streams up to the power loss, 6 of 9 runs still lost changes, with a warning. A saved copy has only the sum of the nodes' counts of deletions,
+so the check that no stream has vanished failed on sound files. The quorum's reading had the same fault. The counts now come from the store, and `RealEtcd.ASavedCopyIsBroughtUpToItsFiles` shows it.
+
 ## The end of the log
 
 A member notes what is committed only with its next write, or when it saves its store, every 100 ms. So two stories leave the same bits on node A:

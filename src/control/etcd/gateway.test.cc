@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/pack.h"
 #include "catalog/plans.h"
+#include "control/etcd/last_reading.h"
 #include "control/etcd/process.h"
 #include "control/etcd/replay.h"
 #include "control/etcd/write_relay.h"
@@ -33,10 +34,10 @@ class RealEtcd : public testing::Test {
   }
   uint64_t revision() { return gateway.list(node, {.prefix = "none", .timeout = kPatience}).revision; }
   /// Writes whose answer comes late are repeated, which does no harm here.
-  void write(const std::vector<EtcdWrite>& writes) {
+  void write(const std::vector<EtcdWrite>& writes, uint64_t as_of = 0) {
     for (int attempt = 0; attempt < 30; ++attempt) {
       try {
-        gateway.commit(node, {.writes = writes});
+        gateway.commit(node, {.revision = as_of, .writes = writes});
         return;
       } catch (const Unavailable&) {
         continue;
@@ -307,6 +308,41 @@ TEST_F(RealEtcd, ItsLogAndAnEarlierStoreGiveWhatItServed) {
     }
   }
   EXPECT_GT(refusals, 0);
+}
+
+TEST_F(RealEtcd, ASavedCopyIsBroughtUpToItsFiles) {
+  const ClusterFile cluster{.name = "lab", .nodes = {node}};
+  const CatalogKeys keys(cluster);
+  const auto served = [&] {
+    return keys.read(gateway.list(node, {.prefix = keys.all(), .timeout = kPatience}));
+  };
+  const auto come_and_go = [&](NodeId through) {
+    const IndexedCatalog before(served());
+    CatalogEdit creation(keys, before, 2, through);
+    creation.create({.user = "ada", .name = "brief", .replicas = {node.id}});
+    write(creation.transaction().writes, revision());
+    const IndexedCatalog with_it(served());
+    CatalogEdit deletion(keys, with_it, 2, through);
+    deletion.erase(with_it->streams.at(with_it.streams_of("ada", "").at(0)), 5);
+    write(deletion.transaction().writes, revision());
+  };
+  write(keys.founding(cluster.members(), kProgramVersion).writes);
+  for (const NodeId through : {0, 1}) come_and_go(through);
+  const CatalogCopy saved(unpack<Catalog>(pack(served())), {});  // It lacks each node's count of deletions.
+  come_and_go(1);
+  gateway.barrier(node);
+  const Catalog latest = served();
+
+  LastReading reading(cluster, server, saved);
+  for (const uint64_t base : {1, 2}) {
+    EXPECT_FALSE(reading.ask(base));
+    base == 1 ? server.stop() : server.set_aside();  // As a recovery does that is then interrupted.
+    reading.step({});
+    const LastChanges changes = reading.ask(base).value();
+    ASSERT_EQ(changes.failure, "");
+    EXPECT_TRUE(pack(changes.committed.value()) == pack(latest));
+    EXPECT_FALSE(changes.with_tail);
+  }
 }
 
 TEST_F(RealEtcd, AFileShrinksToWhatIsInUse) {

@@ -59,8 +59,11 @@ Catalog LastReading::advanced(const Catalog& from, const EtcdReplay& replay, uin
     return from.etcd_revision() < entry.written && entry.written <= revision &&
            entry.key.starts_with(keys_.all());
   });
-  IndexedCatalog catalog(from);
-  catalog.apply(keys_.update(from, changes, revision));
+  Catalog start = from;  // A saved copy has only the sum of the nodes' deletions.
+  start.deleted_by = keys_.read(replay.list(keys_.deletion_counts(), from.etcd_revision())).deleted_by;
+  const CatalogUpdate update = keys_.update(start, changes, revision);
+  IndexedCatalog catalog(std::move(start));
+  catalog.apply(update);
   return *catalog;
 }
 
