@@ -89,8 +89,9 @@ Under `resume = "all"`, each node reports where its member's log ends. Some inta
 With the key and snapshots 0.1 to 0.9 s old, 88 of 1,000 seeds lose a change without the comparison, and none with it. On real nodes,
 `a_last_second_snapshot_loses_no_change_if_all_must_resume` lost a revocation before, and passes now.
 
-**The price.** The rule doesn't know who the voters are. If the power fails while a node is a learner, that one can take a place which the quorum needs, and the others wait for `recover`, saying so.
-That takes voters whose logs differ too. It was not seen in the general stories with the key set, though two thirds of those end early, as they expect a majority to be enough.
+**Learners.** At first the rule didn't know who the voters are. If the power failed while a node was a learner, that one could take a place which the quorum needed, and the others waited for `recover`.
+Now a node marks its data when it joins, and removes the mark just before it asks for its promotion. Nobody else asks, so a marked member surely has no vote: it doesn't resume, and its log isn't compared.
+Reading the voters from the furthest log would have taken more code, and leaves the same gap: the milliseconds between the request and its commit, in which the learner has caught up. The wait then names `recover`.
 A furthest member whose etcd ends as it starts is passed over, as a second bad disk.
 
 ## `recover` under `resume = "all"`

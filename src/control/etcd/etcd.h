@@ -97,6 +97,10 @@ class EtcdServer {
 
   virtual bool running() = 0;
   virtual bool has_data() const = 0;
+  /// Its data says so from `join` until `expect_promotion`, through any restart. Only a node itself asks for
+  /// its promotion, so such a member has no vote, whatever the others' logs hold.
+  virtual bool is_surely_learner() const = 0;
+  virtual void expect_promotion() = 0;
   /// By its data, whether or not it runs.
   virtual RaftPosition log_end() = 0;
   /// For `replay_etcd`: that of its data, and then those that were set aside, the latest first.

@@ -109,6 +109,9 @@ bool should_leave_place_free(const Observation& seen, NodeId self) {
 
 bool can_vote(const EtcdReport& node) { return node.running || (node.has_data && !node.data_unusable); }
 
+/// A learner helps no election, so it must take no voter's place among those that resume.
+bool can_resume(const EtcdReport& node) { return can_vote(node) && !node.is_learner; }
+
 /// Whether `node` has heard what `peer` remembers of its disk, or else never will.
 bool has_compared(const Observation& seen, NodeId node, NodeId peer) {
   const auto keeps_stamps = [&](NodeId id) { return seen.answers.at(id).identity != 0; };
@@ -151,7 +154,7 @@ size_t usual_quorum(const Observation& seen) {
 /// Under `resume = "all"`, while some disk is in doubt.
 bool compares_logs(const Observation& seen) {
   const auto is_in_doubt = [](const EtcdReport& node) { return node.resumes_with != ResumesWith::kMajority; };
-  const auto is_unknown = [](const EtcdReport& node) { return can_vote(node) && !node.log_end; };
+  const auto is_unknown = [](const EtcdReport& node) { return can_resume(node) && !node.log_end; };
   return count_answers(seen, is_in_doubt) != 0 && count_answers(seen, is_unknown) == 0;
 }
 
@@ -179,10 +182,10 @@ std::optional<NodeId> log_to_wait_for(const Observation& seen, NodeId self) {
   if (!compares_logs(seen)) return std::nullopt;
   NodeId furthest = self;
   for (const auto& [id, node] : seen.answers) {
-    if (can_vote(node) && node.log_end > seen.answers.at(furthest).log_end) furthest = id;
+    if (can_resume(node) && node.log_end > seen.answers.at(furthest).log_end) furthest = id;
   }
   const auto is_behind = [&](const EtcdReport& node) {
-    return can_vote(node) && node.log_end < seen.answers.at(furthest).log_end;
+    return can_resume(node) && node.log_end < seen.answers.at(furthest).log_end;
   };
   if (furthest == self || resuming_before(seen, self, is_behind) + 1 < usual_quorum(seen))
     return std::nullopt;
@@ -327,7 +330,7 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
   const EtcdReport& own = seen.answers.at(self_);
   // An etcd that has just been told that its data is old stops before this one may vote with it.
   const auto is_stopping = [](const EtcdReport& node) { return node.running && node.data_unusable; };
-  if (own.running || !can_vote(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
+  if (own.running || !can_resume(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
     return wait_for_quorum(seen);
   }
   if (const std::vector<NodeId> awaited = yet_to_confirm(seen, self_); !awaited.empty()) {
@@ -372,7 +375,7 @@ bool MembershipRules::among_freshest(const Observation& seen) const {
   const size_t quorum = usual_quorum(seen);
   const bool all_answer = seen.answers.size() >= counted_nodes(seen);
   const auto may_resume = [&](const EtcdReport& node) {
-    return can_vote(node) && (node.running || all_answer || node.resumes_with == ResumesWith::kMajority);
+    return can_resume(node) && (node.running || all_answer || node.resumes_with == ResumesWith::kMajority);
   };
   return count_answers(seen, may_resume) >= quorum && resuming_before(seen, self_, may_resume) < quorum;
 }

@@ -151,6 +151,21 @@ TEST(MembershipRules, ShorterLogsNeverMakeAQuorumIfAllMustResume) {
   EXPECT_EQ(after(1h, 0, seen).kind, Kind::kResume) << "`recover` ends the wait";
 }
 
+TEST(MembershipRules, ALearnerKeepsNoVoterWaitingIfAllMustResume) {
+  for (const uint64_t learners_end : {25, 31}) {  // A leader sends an entry while it saves it.
+    for (const bool learner_runs : {false, true}) {
+      Observation seen = cluster_of(3, {{0, restarted()}, {1, restarted()}, {2, restarted()}});
+      for (auto& [id, node] : seen.answers) {
+        node.resumes_with = ResumesWith::kAll;
+        node.log_end = {.term = 2, .index = std::array<uint64_t, 3>{learners_end, 20, 30}[id]};
+      }
+      seen.answers[0].is_learner = true;
+      seen.answers[0].running = learner_runs;
+      for (const NodeId id : {0, 1, 2}) EXPECT_EQ(after(0s, id, seen).kind == Kind::kResume, id != 0) << id;
+    }
+  }
+}
+
 TEST(MembershipRules, ASuspectDiskHoldsUpNoIntactMajority) {
   Observation seen = cluster_of(5, {{0, restarted()}, {1, restarted()}, {2, restarted()}, {3, restarted()}});
   seen.answers[0].resumes_with = ResumesWith::kAllIntact;

@@ -120,7 +120,19 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
     if (member.peer_address == etcd_peer_address(self_)) continue;
     names += fmt::format(",member{}={}{}", member.id, tls_.scheme(), member.peer_address);
   }
+  make_directories(data_);
+  std::filesystem::permissions(data_, std::filesystem::perms::owner_all);  // Some releases of etcd insist.
+  replace_file(learners_mark_, {});
   start(names, "existing");
+}
+
+bool EtcdProcess::is_surely_learner() const {
+  std::error_code unreadable;
+  return std::filesystem::exists(learners_mark_, unreadable);
+}
+
+void EtcdProcess::expect_promotion() {
+  if (std::filesystem::remove(learners_mark_)) sync_directory(data_);
 }
 
 // With no peer to ask, etcd fails rather than start afresh if it finds its data unusable.

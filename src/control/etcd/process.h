@@ -35,6 +35,8 @@ class EtcdProcess final : public EtcdServer {
   void wipe() override;
   void set_aside() override;
   bool running() override;
+  bool is_surely_learner() const override;
+  void expect_promotion() override;
   RaftPosition log_end() override { return raft_log_.end(); }
   std::vector<Path> data_folders() const override;
   std::string failure() const override { return failure_; }
@@ -61,6 +63,7 @@ class EtcdProcess final : public EtcdServer {
   const Path data_;
   const Path log_;
   const Path wal_ = data_ / "member" / "wal";
+  const Path learners_mark_ = data_ / "seamgrid-learner";
   RaftLogReader raft_log_{wal_};
   std::optional<EtcdPortGuard> guard_;
   MemoryFile revoked_{"revoked", {}};  ///< etcd reads it at each new connection.

@@ -97,10 +97,11 @@ struct EtcdReport {
   ResumesWith resumes_with = ResumesWith::kMajority;
   /// Only under `resume = "all"`. While the node has a quorum, this is past any other.
   std::optional<RaftPosition> log_end;
+  bool is_learner = false;  ///< See `EtcdServer::is_surely_learner`.
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
             is_full, instance, found_instance, shut_out, certificate, missed_voters, awaits_restart,
-            most_voters, copies_to_all, awaits_order, resumes_with, log_end)
+            most_voters, copies_to_all, awaits_order, resumes_with, log_end, is_learner)
 
   bool is_blank() const { return !running && !has_data && revision == 0; }
 };

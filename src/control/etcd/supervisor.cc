@@ -231,7 +231,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .copies_to_all = cluster_.replicas == 0,
           .awaits_order = awaits_order_,
           .resumes_with = resumes_with(),
-          .log_end = log_end};
+          .log_end = log_end,
+          .is_learner = server_.is_surely_learner()};
 }
 
 MembershipAction EtcdSupervisor::decide() {

@@ -156,6 +156,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     }
     case Kind::kPromote:
       etcd_.has_leader(self_);  // etcd itself only checks that the log has arrived, not that it has started.
+      server_.expect_promotion();
       if (action.displaced != 0) displace(action.displaced);
       etcd_.promote(quorum_->endpoint, action.member);
       log_info("etcd: caught up, and now a voter");

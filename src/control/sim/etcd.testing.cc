@@ -330,7 +330,7 @@ void SimulatedEtcd::join(const std::vector<EtcdMember>& members) {
   const auto own = std::ranges::find(members, self_.peer_address, &EtcdMember::peer_address);
   for (const auto& [node, host] : network_.hosts) {
     if (own == members.end() || !host.running || !host.data->store.members.contains(own->id)) continue;
-    self_.data = {.cluster = host.data->cluster, .id = own->id};
+    self_.data = {.cluster = host.data->cluster, .id = own->id, .is_surely_learner = true};
     self_.running = true;
     return;
   }

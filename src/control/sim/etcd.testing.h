@@ -52,6 +52,7 @@ struct EtcdData {
   size_t applied = 0;
   uint64_t wasted_bytes = 0;  ///< Of its file. Past the quota, a transaction through it raises the alarm.
   Store store;
+  bool is_surely_learner = false;
 };
 
 /// One machine's etcd.
@@ -137,6 +138,10 @@ class SimulatedEtcd : public Etcd, public EtcdServer {
   void set_aside() override { wipe(); }
   bool running() override { return self_.running; }
   bool has_data() const override { return self_.data.has_value(); }
+  bool is_surely_learner() const override { return self_.data && self_.data->is_surely_learner; }
+  void expect_promotion() override {
+    if (self_.data) self_.data->is_surely_learner = false;
+  }
   RaftPosition log_end() override;
   std::string failure() const override { return self_.failure; }
   EtcdVersion version() const override { return blind_.versions ? 0 : self_.version; }
