@@ -9,17 +9,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A replica that owes an answer for this long gets nothing but probes. Nodes wait longer for a writer.
-constexpr Duration kResponseTimeout = 200ms;
 constexpr Duration kLaggardProbeInterval = 30ms;
 /// A new writer's majority may need a replica that was no holder, and lacks only the last few marks.
 constexpr Duration kOpeningProbeInterval = 4ms;
 /// Once all is committed, a replica that ignores so many probes is left to its peers.
 constexpr uint32_t kMostIdleProbes = 4;
 constexpr Duration kKeepAliveInterval = 1s;
-/// Committed entries are kept within both bounds, so that a replica repaired by its peers can get back in.
+/// Committed entries are kept for this long, and within `kRetainBytes`.
 constexpr Duration kRetainFor = 500ms;
-constexpr size_t kRetainBytes = size_t{4} << 20;
 /// Nothing in an append is acknowledged before all of it has come, and nothing passes it on its way.
 constexpr size_t kAppendBytes = size_t{64} << 10;
 /// Hundreds of streams may all start with this much at once, before any has learned what the links carry.
@@ -33,11 +30,6 @@ constexpr Duration kLongestStretch = 1s;
 /// A commit waits so long for an append to carry it, if the last came within this time. It must be less than
 /// the time after which a replica with a tail begins to ask its peers.
 constexpr Duration kCommitWait = 100ms;
-/// Thin entries wait so long, to travel together. They go sooner if the writer might forget them.
-constexpr Duration kMarksWait = 50ms;
-constexpr size_t kMostBytesOfWaitingMarks = kRetainBytes / 4;
-/// A writer that has this much more than a replica's allowance waiting is being refused.
-constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
 constexpr uint64_t kTakenPerRefused = 12;
 
@@ -228,10 +220,6 @@ void Writer::feed_all(Time now) {
   cover_late_holders(now);
 }
 
-Index Writer::share_of(const Follower& follower) const {
-  return holders_.has(follower.node) || contains(readers_, follower.node) ? end_.mark.index : marks_until_;
-}
-
 void Writer::feed(Follower& follower, Time now) {
   if (!follower.paused) {
     if (follower.held && follower.sent >= share_of(follower)) return;
@@ -310,58 +298,6 @@ void Writer::send_waiting_commits(Time now) {
 void Writer::share_commits(const std::vector<NodeId>& readers, Time now) {
   if (std::exchange(readers_, readers) != readers) holders_.choose_again_soon();
   send_waiting_commits(now);
-}
-
-void Writer::release_marks(Time now) {
-  marks_until_ = commit_;
-  marks_released_at_ = now;
-  if (!is_thin()) return;
-  for (Follower& follower : followers_) {
-    if (follower.sent < share_of(follower)) feed(follower, now);
-  }
-}
-
-void Writer::send_thin_entries(Punctuality& punctuality, size_t least_replicas) {
-  punctuality_ = &punctuality;
-  least_thin_replicas_ = least_replicas;
-}
-
-void Writer::choose_holders(Time now) {
-  const auto is_steady = [&](const Follower& each) { return !punctuality_->is_unsteady(each.node); };
-  const auto was_quickest = [&](const Follower& each) { return each.held >= commit_ && is_steady(each); };
-  const auto is_prompt = [&](const Follower& each) {
-    return each.held && !each.paused && !each.is_full && is_steady(each);
-  };
-  const auto choose_among = [&](const auto& is_candidate) {
-    std::vector<NodeId> candidates;
-    for (const Follower& follower : followers_) {
-      if (is_candidate(follower)) candidates.push_back(follower.node);
-    }
-    return holders_.choose(std::move(candidates), followers_.size(), readers_, now);
-  };
-  // A reader gets the bytes anyway, so once it is quick again, one other replica can do without.
-  const auto is_returning_reader = [&](const Follower& each) {
-    return !holders_.has(each.node) && contains(readers_, each.node) && was_quickest(each);
-  };
-  if (std::exchange(punctuality_changes_, punctuality_->changes()) != punctuality_->changes())
-    holders_.choose_again_soon();
-  if (!holders_.is_choice_due(commit_, now)) {
-    if (std::ranges::any_of(followers_, is_returning_reader) && choose_among(was_quickest))
-      release_marks(now);
-  } else if (holders_.is_everyone()) {
-    choose_among(was_quickest);
-  } else {
-    if (!choose_among(is_prompt)) holders_.widen(commit_);
-    release_marks(now);
-  }
-}
-
-void Writer::cover_late_holders(Time now) {
-  if (holders_.is_everyone() || commit_ == end_.mark.index) return;
-  const Time due = slots_[commit_ - oldest()].offered_at + holders_.patience();
-  if (now < due) return wake_at(due);
-  holders_.widen(end_.mark.index);
-  release_marks(now);
 }
 
 void Writer::send_sign_of_life(Follower& follower, Index at) const {
@@ -451,13 +387,7 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     const uint64_t shot = acknowledged_.shot;
     if (commit_ < *reached) holders_.note_commit_time(now - slots_[commit_ - oldest()].offered_at);
     commit_to(*reached, now);
-    if (is_thin()) {
-      choose_holders(now);
-      if (!may_wait || now - marks_released_at_ >= kMarksWait ||
-          cost_before(commit_) - cost_before(marks_until_) > kMostBytesOfWaitingMarks)
-        release_marks(now);
-      cover_late_holders(now);
-    }
+    if (is_thin()) follow_commit_with_marks(may_wait, now);
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.
       if (follower.paused) continue;
@@ -492,75 +422,6 @@ void Writer::forget_old_entries(Time now) {
 
     slots_.pop_front();
   }
-}
-
-bool Writer::lacks_room_for(const Follower& follower, Index index) const {
-  return follower.is_full && !(follower.refusal->spares_seal && index < end_.mark.index &&
-                               slots_[index - oldest()].entry.batch.extent.sealed);
-}
-
-/// A refusal lasts while the replica's allowance is far below what waits, or the producer would queue more.
-bool Writer::is_refusing(const Follower& follower) const {
-  if (follower.is_full) return lacks_room_for(follower, commit_);
-  return follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kWaitingBytes;
-}
-
-void Writer::check_refusals() {
-  const auto may_take = [&](NodeId node) {
-    return !is_refusing(follower_of(node)) && !follower_of(node).paused;
-  };
-  if (goal_ != Goal::kAppend || campaigning() || placement().has_quorum(may_take)) return;
-  // A few replicas may go by an old limit, and one that has taken rounds since has taken its word back.
-  const auto may_fit = [&](NodeId node) {
-    return !lacks_room_for(follower_of(node), commit_) || !follower_of(node).refusal->is_hopeless;
-  };
-  const bool is_hopeless = !placement().has_quorum(may_fit);
-  const Refused* latest = nullptr;
-  for (const Follower& follower : followers_) {
-    if (is_hopeless && may_fit(follower.node)) continue;
-    if (is_refusing(follower) && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
-      latest = &*follower.refusal;
-    }
-  }
-  const Round end = end_.position().round;
-  if (latest == nullptr || std::max(latest->first_round, acknowledged_.round) >= end) return;
-  refusal_ = *latest;
-  refusal_->is_hopeless = is_hopeless;
-  refusal_->first_round = std::max(latest->first_round, acknowledged_.round);
-  refused_rounds_ += end - std::max(refused_until_, refusal_->first_round);
-  refused_until_ = end;
-}
-
-void Writer::forget_refusals(Time now) {
-  refusal_.reset();
-  for (Follower& follower : followers_) {
-    follower.is_full = false;
-    follower.refusal.reset();
-    follower.pass++;
-    expect_answer(follower, now);
-  }
-}
-
-bool Writer::expects_hopeless_refusal() const {
-  return std::ranges::any_of(followers_,
-                             [](const Follower& each) { return each.is_full && each.refusal->is_hopeless; });
-}
-
-std::optional<Refused> Writer::lack_of_room(Time now) {
-  if (state() != State::kOpen || campaigning()) return std::nullopt;
-  const auto may_take = [&](NodeId node) {
-    return !follower_of(node).is_full || follower_of(node).refusal->is_hopeless;
-  };
-  if (placement().has_quorum(
-          [&](NodeId node) { return may_take(node) && follower_of(node).held >= commit_; }))
-    return std::nullopt;
-  std::optional<Refused> lack;
-  for (Follower& follower : followers_) {
-    if (may_take(follower.node)) continue;
-    if (follower.due == Time::max()) expect_answer(follower, now + kResponseTimeout);
-    lack = follower.refusal;
-  }
-  return lack;
 }
 
 void Writer::on_deadline(Time now) {

@@ -76,6 +76,11 @@ class Writer final : public Proposer {
   void close(Time now);
 
  private:
+  /// A replica that owes an answer for this long gets nothing but probes. Nodes wait longer for a writer.
+  static constexpr Duration kResponseTimeout = std::chrono::milliseconds(200);
+  /// Of committed entries, which are kept so that a replica repaired by its peers can get back in.
+  static constexpr size_t kRetainBytes = size_t{4} << 20;
+
   enum class Goal : uint8_t { kOpen, kAppend, kSeal, kClose, kInterrupted };
   struct Slot {
     Entry entry;
@@ -129,29 +134,34 @@ class Writer final : public Proposer {
   void send_sign_of_life(Follower& follower, Index at) const;
   /// `unqueued` is how long the last answer would have taken on empty links.
   void advance_commit(Duration unqueued, Time now);
-  /// After a commit.
+  void forget_old_entries(Time now);
+  void commit_to(Index index, Time now);
+  void probe(Follower& follower, Time now);
+  void keep_alive(Time now);
+  void expect_answer(Follower& follower, Time due);
+
+  // In writer_refusals.cc.
+  /// Whether the replica has said that it has no room for this entry, which may be the next to come.
+  bool lacks_room_for(const Follower& follower, Index index) const;
+  bool is_refusing(const Follower& follower) const;
+  void check_refusals();
+
+  // In writer_thin.cc.
+  /// How much of the log the replica should have been sent.
+  Index share_of(const Follower& follower) const;
+  /// After each commit. The marks `may_wait` if the commit point may.
+  void follow_commit_with_marks(bool may_wait, Time now);
   void choose_holders(Time now);
   /// Has every replica get the uncommitted entries, if the holders take too long with them.
   void cover_late_holders(Time now);
   /// Lets the replicas that aren't holders have all that is committed.
   void release_marks(Time now);
-  void forget_old_entries(Time now);
-  void commit_to(Index index, Time now);
-  /// Whether the replica has said that it has no room for this entry, which may be the next to come.
-  bool lacks_room_for(const Follower& follower, Index index) const;
-  bool is_refusing(const Follower& follower) const;
-  void check_refusals();
-  void probe(Follower& follower, Time now);
-  void keep_alive(Time now);
-  void expect_answer(Follower& follower, Time due);
 
   bool settled() const { return !campaigning() && established_ && commit_ == end_.mark.index; }
   bool is_thin() const {
     return punctuality_ != nullptr && placement().moving_to.empty() &&
            followers_.size() >= least_thin_replicas_;
   }
-  /// How much of the log the replica should have been sent.
-  Index share_of(const Follower& follower) const;
   bool holds_up_move() const;
   Index oldest() const { return end_.mark.index - slots_.size(); }
   Mark mark_at(Index index) const;
