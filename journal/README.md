@@ -535,6 +535,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Two histories gave out one id, and nothing named the stream that lost it](bugs/log/bug-an_absent_nodes_stream_is_kept_or_named.md)
 - [An intact disk was called old after its id was used again](bugs/log/bug-an_intact_disk_is_not_called_old.md)
 - [An outage failed streams that had finished](bugs/log/bug-an_outage_fails_no_finished_stream.md)
+- [A replaced producer is told that rounds are lost: fixed](bugs/log/bug-an_outbid_owner_is_told_of_no_loss.md)
 - [Idle connections to the page used up a node's descriptors](bugs/log/bug-idle_connections_to_the_page_stop_no_stream.md)
 - [With many streams, a cluster still stayed behind after an outage](bugs/log/bug-many_streams_catch_up_after_a_power_loss.md)
 - [Past five nodes, one stream gets less than a colleague's many](bugs/log/bug-one_stream_gets_as_much_as_many_on_nine_nodes.md)

@@ -105,4 +105,4 @@ Five copies hide any two stalls for nothing. With three, each stall of a holder 
 - Rule 2 could deadlock. After a power loss on disks with under 128 MiB free, thin replicas waited for room to fill, which only a consumer could make, and it waited for their votes. A replica whose vote is needed may now use that room.
 - A tester found that a stream stayed thin after the cluster shrank to three machines. The writer now goes by its present replicas.
 - An heir asked one peer at a time for bytes, and waited out each dead one. It now asks all at once. The worst lag after two power losses was 309 ms before and 229 after, for one seed, and small changes move it as much.
-- Of 10,000 seeds of the log's simulator, none lost a round or stalled. Two, 10677 and 18363, ended with a node reporting a loss that never was. That [happens with full copies too](../bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md), about as rarely, but these two weren't traced. Before `Punctuality`, 600 seeds with unseen rollbacks and 600 stories of the whole cluster passed too.
+- Of 10,000 seeds of the log's simulator, none lost a round or stalled. Two, 10677 and 18363, ended with a node reporting a loss that never was. [Both are traced and fixed](../bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md), and neither came from thin entries. Before `Punctuality`, 600 seeds with unseen rollbacks and 600 stories of the whole cluster passed too.

@@ -147,7 +147,9 @@ struct NotHere {
   /// It does keep it, but never saw this epoch's owner open it, or lacks what that has read.
   std::optional<Epoch> stranger;
   bool lacks_read = false;  ///< It is the latter.
-  SG_FIELDS(stranger, lacks_read)
+  /// As in `Fenced`, for the former. It shows a successor whose epoch the stranger has outbid.
+  Epoch accepted;
+  SG_FIELDS(stranger, lacks_read, accepted)
 };
 
 struct Reply {
@@ -206,13 +208,14 @@ struct Summary {
   std::optional<CursorCopy> cursor;           ///< Gossip has it only for a replica that may lack it.
   uint64_t checked_after = 0;                 ///< See `Votes`.
   std::optional<uint64_t> resumption;         ///< See `Votes`.
-  std::map<uint64_t, Index> committed_under;  ///< See `Votes`. It travels with the cursor.
+  std::map<uint64_t, Index> committed_under;  ///< See `Votes`. Without the cursor, only the last.
   // With these, logs that have no mark in common may yet be told apart. Earlier releases send 0.
   Index first = 0;
-  Round first_round = 0;   ///< The rounds before `first`.
-  Round commit_round = 0;  ///< The rounds before `commit`.
+  Round first_round = 0;                   ///< The rounds before `first`.
+  Round commit_round = 0;                  ///< The rounds before `commit`.
+  std::map<Index, EndHash> resumed_tails;  ///< See `Votes`. Without the cursor, only the last.
   SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor,
-            checked_after, resumption, committed_under, first, first_round, commit_round)
+            checked_after, resumption, committed_under, first, first_round, commit_round, resumed_tails)
 };
 
 /// Sent while a stream changes, and until its replicas agree.

@@ -45,7 +45,10 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
   if (const auto* not_here = std::get_if<NotHere>(&reply.body)) {
     doubt_ |= !not_here->stranger;
-    if (not_here->stranger == epoch_) on_disowned(from, not_here->lacks_read, now);
+    if (not_here->stranger != epoch_) return;
+    // An owner outbids a failed opener in the next generation, and there it may pass a successor's epoch.
+    superseded_ = is_newer_owner(not_here->accepted);
+    if (!superseded_) on_disowned(from, not_here->lacks_read, now);
     return;
   }
   if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);

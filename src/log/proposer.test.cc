@@ -68,6 +68,46 @@ TEST_F(ProposerTest, AnOpenerThatWakesFencesNobodyThroughAReplicaThatMissedItsSu
   EXPECT_EQ(producer->writer.acknowledged().round, 147U);
 }
 
+/// An owner outbids a failed opener of its own generation, in the next one. A successor may have that
+/// already.
+struct OutbidTooLate : ProposerTest {
+  template <class Owner>
+  void expect_no_loss(const std::function<bool()>& open_successor) {
+    std::optional<Owner> owner;
+    Epoch owned;
+    ProposerOptions options =
+        cluster.proposer_options(cluster.add_client([&](NodeId from, const Reply& reply) {
+          if (const auto* promise = std::get_if<Promise>(&reply.body)) owned = promise->epoch;
+          if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) owned = claimed->epoch;
+          owner->receive(from, reply, world.now());
+        }),
+                                 stream);
+    options.identity = UINT64_MAX - 1;  // It wins a tie with its successor, but not with the failed opener.
+    owner.emplace(options, world.now());
+    world.run_for(100ms);
+    ASSERT_TRUE(open_successor());
+    world.run_for(100ms);
+    const Fenced late{.epoch = owned, .promised = {owned.generation, UINT64_MAX}};
+    owner->receive(2, {stream, {}, late}, world.now());
+    ASSERT_FALSE(owner->superseded());
+    world.run_for(100ms);
+    EXPECT_TRUE(owner->superseded());
+    EXPECT_FALSE(owner->found_loss());
+  }
+};
+
+TEST_F(OutbidTooLate, AProducerIsToldOfItsSuccessorAndNotOfALoss) {
+  expect_no_loss<Writer>([&] { return reopen().has_value(); });
+  EXPECT_TRUE(append(7));
+}
+
+TEST_F(OutbidTooLate, SoIsAConsumer) {
+  std::optional<Consumer> successor;
+  expect_no_loss<CursorWriter>([&] { return successor.emplace(cluster, stream).saves(); });
+  successor->confirm();
+  EXPECT_TRUE(successor->saves());
+}
+
 TEST_F(ProposerTest, TheLastEpochBlocksNoStream) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());

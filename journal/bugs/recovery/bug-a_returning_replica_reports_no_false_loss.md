@@ -20,4 +20,16 @@ It also goes by an earlier resumption that both remember, if it had committed al
 the promises that held its whole log, and each replica that counted in its epoch took that. The report still came, and `TwoHistories.AReplicaThatHasYieldedVotesOnlyWithTheKeptCursor` then lost its cursor. It was taken out.
 From reading, the last rounds' commit isn't on disk at the power loss, so nobody counts them under any number. Counting an uncommitted tail would vouch for entries that may yet be replaced, and so could hide a real loss.
 
+**Three more seeds,** of `ThinSimulation.KeepsEveryPromise`. None lost a round, and thin entries played no part. Each replays only on the build that found it.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10677, 17756 | All lost power with the same uncommitted tail. The others resumed with it, committed it and discarded it. They remembered only their commit point, which was short of the absent replica's end. | They remember the tail's mark too (`resumed_tails`). Unlike a count, a mark can't vouch for other entries. |
+| 18363 | The only replica that had resumed was then damaged. The others had stayed voters, and had taken the resumption's number from gossip without what it went on from. | Gossip carries the last of those counts and marks. |
+
+Their tests are `LongAbsence.EndsInNoReportIfTheOthersResumedWithItsTail` and `AVoterThatOnlyHearsOfAResumptionCanVouchForTheAbsent`.
+
+**What no fix can clear:** a tail that only the absent replica has, once the others have resumed and a majority has lost its disks, one at a time.
+All disks then look the same as if that tail had been acknowledged, and lost by an unseen rollback which the later wipes have hidden. So it is reported.
+
 **Left open:** Rounds that came under a resumption whose number never reached the others. With what it is told, the replica can't tell that from a majority that went back together. Seeds 100 to 6099 no longer meet it, but `tests/bugs/open/a_returning_replica_reports_no_false_loss.py` does.

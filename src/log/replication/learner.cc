@@ -82,6 +82,7 @@ void Learner::learn_resumption(Replica& replica, const Summary& other) {
   auto& [heard, end] = replica.heard_resumption;
   if (other.resumption > heard) replica.heard_resumption = {other.resumption, replica.end()};
   if (!replica.holds(other.end) || other.end.index < std::min(end, replica.end())) return;
+  replica.learn_past_of(other);  // Whoever takes the number may be asked what it went on from.
   replica.votes.resumption = other.resumption;
   store_.save_state(replica);
 }

@@ -268,6 +268,7 @@ void Rejoin::advance(Replica& replica) {
   if (lacks_unread || votes.cursor.cursor.progress < attempt.released)
     restart_cursor(replica, votes.released);
   note_past(replica, attempt);
+  if (!by_voters && replica.commit() != replica.end()) votes.resumed_tails[end.mark.index] = end.mark.hash;
   if (is_past_end()) skip_to_cursor(replica);
   const bool is_settled =
       attempt.accepts_losses && tally(replica, attempt).answered == votes.placement.replicas.size();

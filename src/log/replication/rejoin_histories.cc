@@ -187,7 +187,7 @@ bool Rejoin::voters_went_on(const Replica& replica, const Attempt& attempt) cons
 }
 
 void Rejoin::note_past(Replica& replica, const Attempt& attempt) {
-  if (replica.standing == Standing::kLost) replica.votes.committed_under.clear();
+  if (replica.standing == Standing::kLost) replica.forget_past_beyond(0);
   replica.learn_past_of(replica.summary());
   for (const auto& [node, response] : attempt.responses) {
     if (replica.holds(response.summary.commit)) replica.learn_past_of(response.summary);

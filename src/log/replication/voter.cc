@@ -43,7 +43,7 @@ struct Voter {
     const bool too_late =
         is_opening && epoch.generation == accepted.generation && !epoch.same_owner(accepted);
     if (epoch < promised || too_late) return Vote{Fenced{epoch, promised, accepted}};
-    if (is_stranger) return Vote{NotHere{epoch}, true};
+    if (is_stranger) return Vote{NotHere{.stranger = epoch, .accepted = accepted}, true};
     if (epoch > promised) {
       promised = epoch;
       store.save_state(replica);

@@ -812,14 +812,20 @@ struct LongAbsence : Scenario {
       ASSERT_TRUE(append(7));
       world.run_for(3s);
     }
+    release_and_lose_disks({1, 2, 3});
+    expect_no_report_on_return();
+  }
+  void release_and_lose_disks(const std::vector<NodeId>& losers) {
     Survivor<CursorWriter> consumer(cluster, stream);
     consumer.proposer.save({{{70, 10}, 70}}, world.now());
     consumer.run_for(3s);
-    for (const NodeId node : {1, 2, 3}) {
+    for (const NodeId node : losers) {
       restart_with(node, {});
       world.run_for(5s);
       ASSERT_FALSE(view(node).catching_up);
     }
+  }
+  void expect_no_report_on_return() {
     nodes[0].start();
     world.run_for(10s);
     for (const NodeId node : {0, 1, 2, 3, 4}) {
@@ -832,6 +838,32 @@ struct LongAbsence : Scenario {
 
 TEST_F(LongAbsence, EndsInNoReportIfDisksWereLostOneAtATime) {
   expect_no_report_after_disks_are_lost_one_at_a_time();
+}
+
+TEST_F(LongAbsence, EndsInNoReportIfTheOthersResumedWithItsTail) {
+  for (const NodeId node : {0, 1, 2, 3, 4}) world.cuts.emplace(node, kFirstClient);
+  ASSERT_FALSE(append(7, 50ms));
+  ASSERT_EQ(view(0).end.round, view(0).committed.round + 7);
+  producer.reset();
+  for (Node& node : nodes) node.crash();
+  world.cuts.clear();
+  for (const NodeId node : {1, 2, 3, 4}) nodes[node].start();
+  ASSERT_EQ(reopen(), 14U);
+  ASSERT_TRUE(append(63, 5s));
+  release_and_lose_disks({1, 2, 3});
+  expect_no_report_on_return();
+}
+
+TEST_F(LongAbsence, AVoterThatOnlyHearsOfAResumptionCanVouchForTheAbsent) {
+  for (const NodeId node : {0, 1, 2}) nodes[node].crash();
+  nodes[2].start();  // It resumes beside the two that are still voters.
+  ASSERT_TRUE(reopen() && append(7));
+  world.run_for(10s);
+  const auto replica_of = [&](NodeId node) {
+    return std::move(replay_copy(world, nodes[node].platter).replicas.at(stream));
+  };
+  ASSERT_NE(replica_of(4).votes.resumption, replica_of(0).votes.resumption);
+  EXPECT_TRUE(replica_of(0).is_continued_by(replica_of(4).full_summary()));
 }
 
 struct UnheardResumption : LongAbsence {

@@ -265,7 +265,7 @@ void print_disks(Cluster& cluster) {
     for (const auto& [stream, replica] : replay_copy(cluster.world, cluster.nodes[id].platter).replicas) {
       const auto& [placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
                    resumption, gone_back, earlier_replicas, committed_under, kept_from, copied, opened_under,
-                   claimed_under, leapt_owners] = replica.votes;
+                   claimed_under, leapt_owners, resumed_tails] = replica.votes;
       const auto view = cluster.nodes[id].is_up() ? cluster.nodes[id].service->view(stream) : std::nullopt;
       fmt::print(
           "node {} stream {}: placement {}, incarnations {}, promised {}, accepted {}, entries "

@@ -13,6 +13,11 @@ ModelRuns::const_iterator run_at(const ModelRuns& runs, Index index) {
   return next != runs.begin() ? std::prev(next) : next;
 }
 
+template <class Map>
+Map last_of(const Map& map) {
+  return map.empty() ? Map() : Map{*map.rbegin()};
+}
+
 }  // namespace
 
 Checkpoint Replica::checkpoint_at(Index index) const {
@@ -42,6 +47,9 @@ bool Replica::may_be_forsaken_by(const Summary& other) const {
 }
 
 bool Replica::is_continued_by(const Summary& other) const {
+  const auto tail = other.resumed_tails.find(end());
+  if (tail != other.resumed_tails.end() && tail->second == end_.mark.hash && end() <= other.commit.index)
+    return true;
   const auto had_as_many = [&](uint64_t resumption) {
     const auto found = other.committed_under.find(resumption);
     return found != other.committed_under.end() && found->second >= end();
@@ -61,12 +69,15 @@ void Replica::learn_past_of(const Summary& other) {
   };
   for (const auto& [resumption, count] : other.committed_under) note(resumption, count);
   note(other.resumption.value_or(0), other.commit.index);
+  votes.resumed_tails.insert(other.resumed_tails.begin(),
+                             other.resumed_tails.upper_bound(std::min(commit(), other.commit.index)));
   forget_past_beyond(kResumptionsForTheAbsent);
 }
 
 void Replica::forget_past_beyond(size_t resumptions) {
   while (votes.committed_under.size() > resumptions)
     votes.committed_under.erase(votes.committed_under.begin());
+  while (votes.resumed_tails.size() > resumptions) votes.resumed_tails.erase(votes.resumed_tails.begin());
 }
 
 Position Replica::first_whole_shot() const {
@@ -126,15 +137,18 @@ Summary Replica::summary() const {
           .released = votes.released,
           .checked_after = votes.checked_after.value_or(0),
           .resumption = votes.resumption,
+          .committed_under = last_of(votes.committed_under),
           .first = first(),
           .first_round = start_.position().round,
-          .commit_round = committed_.position().round};
+          .commit_round = committed_.position().round,
+          .resumed_tails = last_of(votes.resumed_tails)};
 }
 
 Summary Replica::full_summary() const {
   Summary full = summary();
   full.cursor = votes.cursor;
   full.committed_under = votes.committed_under;
+  full.resumed_tails = votes.resumed_tails;
   return full;
 }
 
@@ -172,6 +186,7 @@ void Replica::truncate(Index new_end) {
   slots_.resize(new_end - first());
   whole_until_ = std::min(whole_until_, new_end);
   unreadable.erase(unreadable.lower_bound(new_end), unreadable.end());
+  votes.resumed_tails.erase(votes.resumed_tails.upper_bound(new_end), votes.resumed_tails.end());
   if (new_end < commit()) committed_ = end_;
 }
 

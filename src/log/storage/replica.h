@@ -10,7 +10,8 @@
 
 namespace seamgrid::roundlog {
 
-// So many of `Votes::committed_under` are kept. A replica that is away may need one from long ago.
+// So many of `Votes::committed_under` and `resumed_tails` are kept. A replica that is away may need one from
+// long ago.
 constexpr size_t kResumptionsRemembered = 8;
 constexpr size_t kResumptionsForTheAbsent = 128;
 
@@ -54,9 +55,12 @@ struct Votes {
   uint64_t claimed_under = 0;
   /// The owners that it has made leap. One that is idle never learns of that, and yet has lost nothing.
   std::vector<uint64_t> leapt_owners;
+  /// Where the uncommitted tails ended with which the stream last resumed. Invariant: each is a mark of this
+  /// log, though its entries may be discarded.
+  std::map<Index, EndHash> resumed_tails;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
             resumption, gone_back, earlier_replicas, committed_under, kept_from, copied, opened_under,
-            claimed_under, leapt_owners)
+            claimed_under, leapt_owners, resumed_tails)
 
   Votes without_claims() const {
     return {.placement = placement,

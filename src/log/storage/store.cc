@@ -196,6 +196,7 @@ void Store::truncate(Replica& replica, Index end) {
 }
 
 void Store::restart_at(Replica& replica, const Checkpoint& start) {
+  replica.votes.resumed_tails.clear();
   shrink(replica, [&] { replica.restart_at(start); });
   note_change(replica);
 }
