@@ -15,9 +15,9 @@ from local_jobs import add_flags, local_jobs
 LEAST_SHOWN = 0.01
 
 
-def thread_seconds(nodes: list[int]) -> Counter[str]:
-    """By kind of process, and within nodes and generators by the thread's name."""
-    seconds: dict[str, float] = Counter()
+def thread_usage(nodes: list[int]) -> Counter[tuple[str, str]]:
+    """The "ns" and "wake-ups" of each kind of process, and within nodes and generators of each thread's name."""
+    used: Counter[tuple[str, str]] = Counter()
     for node in nodes:
         for pid in [node, *children(node)]:
             verb = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1]
@@ -25,9 +25,13 @@ def thread_seconds(nodes: list[int]) -> Counter[str]:
                 with suppress(OSError):  # A thread may end at any time.
                     name = (task / "comm").read_text().strip().removeprefix("seamgrid-")
                     name = "loop" if task.name == str(pid) else name
-                    kind = {"node": f"node.{name}", "generator": f"gen.{name}", "unit": "units"}.get(verb)
-                    seconds[kind or "etcd"] += int((task / "schedstat").read_text().split()[0]) / 1e9
-    return Counter(seconds)
+                    kind = {"node": f"node.{name}", "generator": f"gen.{name}", "unit": "units"}.get(
+                        verb, "etcd"
+                    )
+                    used[kind, "ns"] += int((task / "schedstat").read_text().split()[0])
+                    status = (task / "status").read_text()
+                    used[kind, "wake-ups"] += int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
+    return used
 
 
 def main() -> None:
@@ -46,13 +50,13 @@ def main() -> None:
         nodes = [node["pid"] for node in cluster.status()["nodes"]]
         job = cluster.submit()
         time.sleep(max(0, cluster.await_start(job) + options.warm_s - time.time()))
-        start, before = time.monotonic(), thread_seconds(nodes)
+        start, before = time.monotonic(), thread_usage(nodes)
         time.sleep(options.seconds)
-        span, used = time.monotonic() - start, thread_seconds(nodes) - before
+        span, used = time.monotonic() - start, thread_usage(nodes) - before
         cluster.run("job", "cancel", job)
         cluster.run("job", "wait", job, check=False)
         report = cluster.report(job)
-    cores = {kind: seconds / span / len(nodes) for kind, seconds in sorted(used.items())}
+    cores = {kind: ns / 1e9 / span / len(nodes) for (kind, unit), ns in sorted(used.items()) if unit == "ns"}
     total = sum(each for kind, each in cores.items() if kind.startswith(("node.", "gen.")))
     lag, ack = report["lag_ms"], report["ack_ms"]
     print(
