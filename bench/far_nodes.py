@@ -80,7 +80,7 @@ class FarHosts(Namespaces):
     def launcher(self, node: int) -> list[str]:
         cores = sorted(os.sched_getaffinity(0))
         each = len(cores) // SIZE
-        own = cores[node * each :][:each] if each > 1 else cores
+        own = cores[node * each :][:each] or cores
         preload = [f"LD_PRELOAD={self._library}", f"SLOW_SYNC={self.directory / 'sync'}"]
         return [*super().launcher(node), "taskset", "-c", ",".join(map(str, own)), "env", *preload]
 
