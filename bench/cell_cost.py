@@ -16,7 +16,7 @@ LEAST_SHOWN = 0.01
 
 
 def thread_usage(nodes: list[int]) -> Counter[tuple[str, str]]:
-    """The "ns" and "wake-ups" of each kind of process, and within nodes and generators of each thread's name."""
+    """The "ns" and "wake-ups" of each kind of process, and of the threads of nodes and generators."""
     used: Counter[tuple[str, str]] = Counter()
     for node in nodes:
         for pid in [node, *children(node)]:

@@ -1,7 +1,7 @@
 // Passes IPv4 packets among tunnels, each after a delay: slow_switch DELAY_US STALLS HOST:DESCRIPTOR...
 //
-// A host's address ends in its number plus one. The file STALLS has a byte for each host, and no packet reaches
-// one whose byte is set.
+// A host's address ends in its number plus one. The file STALLS has a byte for each host, and no packet
+// reaches one whose byte is set.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
