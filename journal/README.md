@@ -133,6 +133,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [A round's way from due to sent](measurements/packets-and-waits.md)
 - [Where units' time goes in service](measurements/repeated-windows.md)
 - [Scaling out](measurements/scaling.md)
+- [What a workload takes](measurements/sizing.md)
 - [Many streams late together](measurements/stalls.md)
 - [Cells and stripes on 25 machines and more](measurements/twenty-five-machines.md)
 - [The other ways in](measurements/ways-in.md)

@@ -359,12 +359,13 @@ Duration PlannedRun::stagger(uint32_t index) const {
 }
 
 uint32_t PlannedRun::microcores(uint32_t index) const {
+  constexpr uint32_t kOfAHead = 5000;
   const uint32_t whole = plan.entries.at(entry_of.at(index)).stream_microcores;
   const StreamPlan& stream = streams[index].plan;
   if (!stream.striping) return whole;
-  return static_cast<uint32_t>(stream.substream
-                                   ? JobPolicy::kWorkOfStriping * whole / stream.striping->substreams
-                                   : 1e6 * JobPolicy::kCoresPerStream);
+  return stream.substream
+             ? static_cast<uint32_t>(JobPolicy::kWorkOfStriping * whole / stream.striping->substreams)
+             : kOfAHead;
 }
 
 Round PlannedRun::rounds_due(uint32_t index, Duration age, uint64_t errors) const {

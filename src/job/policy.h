@@ -78,11 +78,6 @@ struct JobPolicy : LeasePolicy {
 
   // The queue.
 
-  /// CPU time of the nodes and generators together, a little above what `night.toml` takes on a Zen 3.
-  static constexpr double kSecondsPerDefect = 120e-9;
-  static constexpr double kSecondsPerRound = 200e-9;
-  /// Only for placement: what a stream's batches cost its replicas and its generator, however small they are.
-  static constexpr double kCoresPerStream = 0.005;
   /// Lag's tail breaks before the cores run out.
   static constexpr double kUsableShare = 0.8;
 };

@@ -57,14 +57,13 @@ std::map<NodeId, Member> first_keepers(const ControlClient& client, const Cluste
 }
 
 /// Of each of its streams. One without a clock takes what is left, so nothing is expected of it.
-uint32_t microcores_for(PreparedEntry prepared) {
-  if (!prepared.entry.rate) return 0;
+uint32_t microcores_for(PreparedEntry prepared, size_t replicas) {
   prepared.entry.count = 1;
-  return static_cast<uint32_t>(std::min(1e6 * (cores_for({prepared}) + JobPolicy::kCoresPerStream), 1e9));
+  return static_cast<uint32_t>(std::min(1e6 * cores_for({prepared}, replicas), 1e9));
 }
 
 /// Adds the entries to the plan, and returns their distinct devices.
-std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, JobPlan& plan) {
+std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, size_t replicas, JobPlan& plan) {
   std::vector<const SimulatedDevice*> devices;
   std::map<const SimulatedDevice*, uint32_t> index_of;
   for (const bool unlogged : {false, true}) {
@@ -79,7 +78,7 @@ std::vector<const SimulatedDevice*> add_entries(const EntriesByPath& paths, JobP
       plan.entries.push_back({entry, index->second, shot_length, unlogged,
                               unlogged ? work_of_shot(device->model, shot_length) : 0, point.strong_id,
                               point.metadata.dump(), point.decoder, point.experiment, point.replaces,
-                              unlogged ? 0 : microcores_for(prepared)});
+                              unlogged ? 0 : microcores_for(prepared, replicas)});
     }
   }
   return devices;
@@ -138,8 +137,10 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   std::vector<PreparedEntry> entries = build_models(workload, cache, status);
   continue_known_points(known_points, entries);
   const EntriesByPath paths = choose_paths(entries, /*has_cluster=*/false);
+  const size_t replicas = std::lround(share_of_streams(before.catalog, cluster.cluster()) *
+                                      double(before.catalog.members.size()));
   JobRun run{.tag = random_id(),
-             .cores = cores_for(paths.logged),
+             .cores = cores_for(paths.logged, replicas),
              .prior_shots = shots_and_split_runs(prior.counted())};
   JobPlan plan{.seed = workload.seed.value_or(fresh_seed()),
                .seconds = workload.seconds,
@@ -149,7 +150,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record =
       run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()}, entries, paths)
           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  const std::vector<const SimulatedDevice*> devices = add_entries(paths, plan);
+  const std::vector<const SimulatedDevice*> devices = add_entries(paths, replicas, plan);
   for (const SimulatedDevice* device : devices)
     check_cluster_knows_model(before.catalog.version, device->model.version());
   plan.mark_joint_rules();
@@ -186,7 +187,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
   if (const StripingRoom room = striping_room(before); room.nodes != 0) {
-    if (const size_t wanted = machines_for(paths.logged, room.units + 1); wanted > room.nodes)
+    if (const size_t wanted = machines_for(paths.logged, replicas, room.units + 1); wanted > room.nodes)
       log_warning(
           "the cluster is small for these clocks: with room for a failure they need {} nodes like its {}",
           wanted, room.nodes);

@@ -142,4 +142,17 @@ def test_users_are_told_how_many_machines_a_clock_needs(cluster: Cluster, tmp_pa
     assert "machines" not in (slow := said(1000))
     assert "is small" not in slow
     assert "machines of 8 cores. One stream needs several of them" in (fast := said(10**8))
+    assert "MB/s to its disk, and its network carries" in fast
     assert "the cluster is small for these clocks" in fast
+
+
+def test_many_slow_streams_want_more_cores_than_one_with_all_their_rounds(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def wanted(count: int) -> float:
+        stream = {**SMALL, "count": count, "rate": 40_000 / count, "max_shots": count}
+        job = Job(cluster, Sweep(tmp_path / str(count), stream))
+        job.finish()
+        return float(job.show()["cores"])
+
+    assert wanted(200) > 0.2 > wanted(1)
