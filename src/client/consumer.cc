@@ -121,20 +121,37 @@ std::optional<CorrectionBatch> ConsumerHandle::read(Duration timeout) {
   wait(timeout, [&] {
     const Status& status = status_.read();
     check(status.failure);
-    batch = unread_.pop();
-    if (!batch) {
-      check(status.undecodable);
-      return status.ended;
+    if ((batch = take_unread())) return true;
+    if (striped_ && !status.undecodable.empty() && !std::exchange(told_break_, true)) {
+      count_confirm();
+      thread_.post([this] { striped_->pass_break(); });
     }
-    read_until_ = batch->extent.end();
-    freed_ += wire::cost_of(*batch);
-    if (freed_ >= ConsumerCore::kRoom / 4) {
-      thread_.post(
-          [this, cost = std::exchange(freed_, 0)] { with_core([&](auto& core) { core.make_room(cost); }); });
-    }
-    return true;
+    check(status.undecodable);
+    return status.ended;
   });
   return batch;
+}
+
+std::optional<CorrectionBatch> ConsumerHandle::read_ahead() {
+  const Lock lock(mutex_);
+  return status_.read().failure.empty() ? take_unread() : std::nullopt;
+}
+
+std::optional<CorrectionBatch> ConsumerHandle::take_unread() {
+  std::optional<CorrectionBatch> batch = unread_.pop();
+  if (!batch) return batch;
+  read_until_ = batch->extent.end();
+  freed_ += wire::cost_of(*batch);
+  if (freed_ >= ConsumerCore::kRoom / 4) {
+    thread_.post(
+        [this, cost = std::exchange(freed_, 0)] { with_core([&](auto& core) { core.make_room(cost); }); });
+  }
+  return batch;
+}
+
+void ConsumerHandle::count_confirm() {
+  confirms_++;
+  last_taken_ = Clock::now();
 }
 
 bool ConsumerHandle::finished() {
@@ -162,8 +179,7 @@ void ConsumerHandle::confirm(Cursor cursor, bool is_bare) {
     throw Error("a cursor's state has {} bytes, but may have at most {}", cursor.state.size(), most_state());
   }
   confirmed_ = at;
-  confirms_++;
-  last_taken_ = Clock::now();
+  count_confirm();
   roundlog::SavedCursor saved{
       {at, first_needed_round(model_->windowing(), at)}, Blob(std::move(cursor.state)), is_bare};
   thread_.post([this, saved = std::move(saved)]() mutable {

@@ -32,6 +32,8 @@ class ConsumerHandle final : public StreamHandle {
   Rule rule() const { return rule_; }
   roundlog::SavedCursor saved();
   std::optional<CorrectionBatch> read(Duration timeout);
+  /// What has come already. It tells of no error, which waits for a `read`.
+  std::optional<CorrectionBatch> read_ahead();
   bool finished();
   size_t most_state() const { return striped_ ? kMaxStripedCursorState : kMaxCursorState; }
   /// See `SavedCursor::is_bare`.
@@ -46,6 +48,10 @@ class ConsumerHandle final : public StreamHandle {
   std::string obstacle();
 
  private:
+  // These two need the lock.
+  std::optional<CorrectionBatch> take_unread();
+  void count_confirm();
+
   struct Status : ConsumerCore::Status {
     std::string failure;
   };
@@ -76,6 +82,7 @@ class ConsumerHandle final : public StreamHandle {
   Position read_until_;  ///< The end of the last batch that was read.
   Position confirmed_;
   uint64_t confirms_ = 0;
+  bool told_break_ = false;
   int64_t freed_ = 0;  ///< By reading, and not yet given back to the nodes as credit.
 };
 

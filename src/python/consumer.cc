@@ -291,7 +291,7 @@ class PartConsumer {
     const size_t before = unread_.size();
     try {
       if (damage_) return false;
-      if (!arrived_) arrived_ = handle().read(Duration::zero());
+      if (!arrived_) arrived_ = handle().read_ahead();
       if (arrived_) add_arrived();
     } catch (const Error&) {
       return false;

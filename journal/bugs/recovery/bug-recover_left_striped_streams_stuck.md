@@ -30,3 +30,7 @@ The rule that a substream starts again was in its generator, so it missed those 
 - A lost cursor in an endless shot leaves no observables so far, so Python refuses it, as for any stream.
 
 The scripts are the five in `tests/bugs/fixed` that use `striped_lab`.
+
+## What failed
+
+The first version saved the cursor past a break as soon as the consumer had found it. A tester's program read up to the hole, confirmed and ended, and its successor jumped 20,000 shots with no error ever thrown. Only a `read` that throws now lets a cursor pass.

@@ -55,15 +55,16 @@ void StripedConsumer::make_room(int64_t cost) {
 
 void StripedConsumer::confirm(const roundlog::SavedCursor& cursor) {
   ++confirms_;
-  save(cursor);
-}
-
-void StripedConsumer::save(const roundlog::SavedCursor& cursor) {
   const Position& at = cursor.progress.position;
   HeadState state{at, cursor.state, read_set_before(at)};
-  if (break_ && (at == position_ || break_->has_lost_cursor))
+  if (break_ && break_->is_told && (at == position_ || break_->has_lost_cursor))
     state = {break_->next, break_->has_lost_cursor ? Blob() : cursor.state, break_->set_before};
   save_in_head({{}, Blob(pack(state)), cursor.is_bare});
+}
+
+void StripedConsumer::pass_break() {
+  if (break_) break_->is_told = true;
+  confirm(cursor_in_head(last_cursor_));
 }
 
 uint64_t StripedConsumer::read_set_before(const Position& at) const {
@@ -107,7 +108,8 @@ void StripedConsumer::follow_head() try {
   if (!head_.failure().empty()) return fail(head_.failure());
   const Status& head = head_.status();
   if (!head.start) return;
-  status_.saved = cursor_in_head(head.saved);
+  // Or its user could no longer ask for the state that is dropped.
+  if (!break_ || !break_->has_lost_cursor) status_.saved = cursor_in_head(head.saved);
   if (!status_.start) {
     status_.start = position_ = status_.saved.progress.position;
     last_cursor_ = head.saved;
@@ -182,7 +184,7 @@ const SubstreamPlace* StripedConsumer::next_set() const {
 void StripedConsumer::stop_at(const Break& found) {
   break_ = found;
   merger_.reset();
-  save(cursor_in_head(last_cursor_));
+  save_in_head(last_cursor_);
   wake();
 }
 

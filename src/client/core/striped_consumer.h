@@ -17,7 +17,8 @@ roundlog::SavedCursor cursor_in_head(const roundlog::SavedCursor& of_head);
 /// the nodes discard rounds, and never pass what the head has saved.
 ///
 /// `recover` can leave a *break*: rounds are missing, or the cursor is one that the sets don't fit. The
-/// consumer stops there and says so, as `undecodable`. A cursor at the break is saved as one past it.
+/// consumer stops there and says so, as `undecodable`. Once its user has heard that, a cursor at the break is
+/// saved as one past it.
 class StripedConsumer {
  public:
   using Status = ConsumerCore::Status;
@@ -31,6 +32,8 @@ class StripedConsumer {
 
   void make_room(int64_t cost);
   void confirm(const roundlog::SavedCursor& cursor);
+  /// The user has been told of the break, if there is one. It counts as a call of `confirm`.
+  void pass_break();
 
  private:
   struct Substream {
@@ -50,6 +53,7 @@ class StripedConsumer {
     uint64_t set_before = 0;
     /// The cursor isn't of this history, or is an old one. So its state is dropped, wherever it is.
     bool has_lost_cursor = false;
+    bool is_told = false;
   };
 
   /// Has `step` called soon. No substream may be destroyed from inside its own callback.
@@ -58,7 +62,6 @@ class StripedConsumer {
   void follow_head();
   /// See `set_before`, for a position from the saved cursor up to the last correction.
   uint64_t read_set_before(const Position& at) const;
-  void save(const roundlog::SavedCursor& cursor);
   void save_in_head(const roundlog::SavedCursor& cursor);
   void find();
   void on_found(const wire::Response& answer);
