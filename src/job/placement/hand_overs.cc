@@ -20,7 +20,7 @@ HandOvers::Move* HandOvers::find(Moves& moves, StreamId stream, NodeId peer, Sta
 void HandOvers::on_mail(NodeId from, const StreamOffer& offer, Time now) {
   const KnownStream* const stream = streams_.find(offer.stream);
   const bool takes = stream != nullptr && stream->may_be_taken() && !stream->is_cold &&
-                     crew_.health() == Health::kFit &&
+                     (crew_.health() == Health::kFit || crew_.health() == Health::kLate) &&
                      (!offer.most_work || (now >= next_welcome_ && work() + stream->work < *offer.most_work));
   if (!takes) return send_(from, OfferAnswer{offer.stream, false});
   if (offer.most_work) next_welcome_ = now + Policy::kOfferEvery / 2;
@@ -114,7 +114,7 @@ double HandOvers::work() const {
 
 double HandOvers::most_load_elsewhere(double own_work) const {
   return own_work / crew_.capacity() /
-         (1 + (crew_.is_busy() || crew_.health() == Health::kLate ? Policy::kSlackWhenBusy : Policy::kSlack));
+         (1 + (crew_.is_busy() || crew_.pleads() ? Policy::kSlackWhenBusy : Policy::kSlack));
 }
 
 void HandOvers::offer(NodeId to, const StreamOffer& offer, Time now) {
@@ -122,22 +122,22 @@ void HandOvers::offer(NodeId to, const StreamOffer& offer, Time now) {
 }
 
 void HandOvers::make_offers(Time now) {
-  const auto must_go = [&](const KnownStream& stream) {
-    return crew_.health() == Health::kShunned || !stream.is_placed;
-  };
   const bool is_due = now >= next_offer_;
   if (is_due) next_offer_ = now + Policy::kOfferEvery - Policy::kTick;
-  if (!is_due && crew_.health() != Health::kShunned) return;
+  if (!is_due && !crew_.is_relieved()) return;
   double own = work();
-  const bool is_uneven = std::ranges::any_of(crew_.peers(), [&](NodeId node) {
-    const Vitals* const vitals = crew_.present(node, now);
-    return vitals != nullptr && vitals->health == Health::kFit &&
-           vitals->work / vitals->capacity < most_load_elsewhere(own);
+  // What a late machine has too much goes at once.
+  const double most = crew_.is_relieved() ? crew_.even_share(own, now) * (1 + Policy::kSlack) : HUGE_VAL;
+  const auto must_go = [&](const KnownStream& stream) {
+    return crew_.health() == Health::kShunned || own - stream.work / 2 > most || !stream.is_placed;
+  };
+  const bool is_uneven = std::ranges::any_of(crew_.peers().present_peers(now), [&](const auto& peer) {
+    const Vitals& vitals = *peer.second;
+    return crew_.is_a_better_place(vitals) && vitals.work / vitals.capacity < most_load_elsewhere(own);
   });
-  const double least_jitter = crew_.least_jitter_ms(now);
+  const double least_jitter = crew_.gauge().least_jitter_ms();
   const auto seeks_calm = [&](const KnownStream& stream) {
-    return stream.is_fragile &&
-           (crew_.health() == Health::kLate || crew_.jitter_ms() > Policy::kUnsteady.at(least_jitter));
+    return stream.is_fragile && (crew_.health() == Health::kLate || crew_.gauge().is_unsteady());
   };
   const auto may_go = [&](const KnownStream& stream) {
     const Duration rest = stream.is_fragile && stream.has_moved ? Policy::kFragileRests : Policy::kSettle;
@@ -167,7 +167,7 @@ void HandOvers::make_offers(Time now) {
     std::optional<std::tuple<bool, double, NodeId>> best;
     for (const NodeId node : stream->record.replicas) {
       if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
-      const Vitals& vitals = *crew_.present(node, now);
+      const Vitals& vitals = *crew_.peers().present(node, now);
       const std::tuple rank(stream->is_fragile && vitals.jitter_ms > Policy::kSteady.at(least_jitter),
                             (vitals.work + offered[node] + stream->work) / vitals.capacity, node);
       best = std::min(best.value_or(rank), rank);
@@ -179,8 +179,8 @@ void HandOvers::make_offers(Time now) {
     if (!must_go(*stream) && (is_risky || load_there >= most_load)) continue;
     const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
     // Or it would take the turns of those that are fuller, and then be given their streams.
-    if (is_paced && crew_.is_mate(successor) && own <= crew_.even_share(own, now)) continue;
-    const double most_work = most_load * crew_.present(successor, now)->capacity;
+    if (is_paced && crew_.peers().is_mate(successor) && own <= crew_.even_share(own, now)) continue;
+    const double most_work = most_load * crew_.peers().present(successor, now)->capacity;
     offer(successor, {stream->record.id, is_paced ? std::optional(most_work) : std::nullopt}, now);
     offered[successor] += stream->work;
     own -= stream->work;

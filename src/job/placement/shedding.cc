@@ -100,7 +100,9 @@ std::optional<ReplaceReplica> Shedding::move_of(const StreamRecord& stream, Node
   const size_t at_home = std::ranges::count_if(replicas, is_at_home);
   if (!stream.moving_to.empty() || stream.is_on(newcomer) || 2 * at_home <= replicas.size())
     return std::nullopt;
-  const auto is_here = [&](NodeId node) { return node == self_ || crew_.present(node, now) != nullptr; };
+  const auto is_here = [&](NodeId node) {
+    return node == self_ || crew_.peers().present(node, now) != nullptr;
+  };
   const size_t here = std::ranges::count_if(replicas, is_here);
   std::vector<NodeId> spent;  // The copies that could go, the least useful first.
   if (is_at_home(newcomer)) {

@@ -20,7 +20,7 @@ using std::chrono::milliseconds;
 Takeover::Takeover(NodeId self, SendTakeoverMail send, Shedding::MoveReplica move, Time now)
     : self_(self),
       send_(std::move(send)),
-      crew_(self, now),
+      crew_(peer_health_, now),
       shedding_(self, streams_, crew_, hand_overs_, send_, std::move(move)),
       ticked_at_(now),
       called_at_(now) {}
@@ -80,7 +80,7 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, const std::map<R
   }
   std::erase_if(peers_, [&](const auto& peer) { return !peers.contains(peer.first); });
   for (const auto& [node, shared] : peers) peers_[node];
-  crew_.set_peers(peers);
+  peer_health_.set_peers(peers);
   streams_.have_new_claims = true;
   look_at_shares();
   hand_overs_.review(now);
@@ -107,7 +107,7 @@ void Takeover::on_replica(StreamId stream, const Replica& replica, Time now) {
   const Time used_at = now - replica.unused;
   if ((has_grown || watch.claimants.empty()) && used_at > watch.closed_at + Policy::kClientsSpeakEvery)
     watch.progress_at = std::max(watch.progress_at, used_at);
-  if (has_grown && watch.claimants.size() == 1) crew_.on_rounds(watch.claimants.front(), used_at, now);
+  if (has_grown && watch.claimants.size() == 1) peer_health_.on_rounds(watch.claimants.front(), used_at, now);
 }
 
 void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
@@ -136,7 +136,9 @@ void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
     set_claims(from, beat.claims.value_or(std::vector<Claim>()), std::nullopt);
     peer.claims_sum = beat.claims ? beat.claims_sum : 0;
   }
-  crew_.on_vitals(from, beat.vitals, now);
+  Vitals vitals = beat.vitals;
+  if (!peer_health_.is_mate(from)) vitals.capacity *= crew_.worth_of(vitals.usual_speed);
+  peer_health_.on_vitals(from, vitals, now);
   has_news_ |= peer.beat.votes != beat.votes;
   peer.beat = {.known_sum = beat.known_sum, .hold_ups = beat.hold_ups, .votes = beat.votes};
   for (const HoldUp& held_up : beat.hold_ups) {
@@ -151,7 +153,8 @@ void Takeover::set_claims(NodeId node, std::vector<Claim> claims, std::optional<
     const auto found = watches_.find(claim.stream);
     if (found == watches_.end() || std::erase(found->second.claimants, node) == 0) continue;
     Watch& watch = found->second;
-    watch.progress_at = std::max(watch.progress_at, crew_.heard_at(node) - hold_up(peer, claim.stream));
+    watch.progress_at =
+        std::max(watch.progress_at, peer_health_.heard_at(node) - hold_up(peer, claim.stream));
     watch.closed_at = closed_at.value_or(watch.closed_at);
     doubtful_.insert(claim.stream);
   }
@@ -174,7 +177,7 @@ void Takeover::on_down(NodeId node, Time now) {
     peer->second.beat = {};
     peer->second.claims_sum = 0;
   }
-  crew_.on_down(node, now);
+  peer_health_.on_down(node, now);
   hand_overs_.on_down(node);
   has_news_ = true;
 }
@@ -213,7 +216,7 @@ std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
       stream.spell = spell;
       streams_.held.push_back(&stream);
       if (spell.behind > Policy::kPromptCommit)
-        lateness.first += Crew::lateness_of(*spell.behind, Policy::kPromptCommit);
+        lateness.first += LatenessGauge::lateness_of(*spell.behind, Policy::kPromptCommit);
       lateness.second += spell.behind ? 1 : 0;
     });
   }
@@ -241,7 +244,7 @@ std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
 void Takeover::bequeath(const KnownStream& stream) {
   const Blob& baton = watches_.at(stream.record.id).baton;
   // On full links, a second copy would delay the beats that a takeover waits for.
-  const std::optional<NodeId> second = crew_.has_prompt_links() ? stream.second_heir : std::nullopt;
+  const std::optional<NodeId> second = peer_health_.has_prompt_links() ? stream.second_heir : std::nullopt;
   for (const std::optional<NodeId> heir : {stream.heir, second}) {
     if (heir && baton.size() != 0) unsent_batons_[*heir].states[stream.record.id] = baton;
   }
@@ -250,18 +253,20 @@ void Takeover::bequeath(const KnownStream& stream) {
 void Takeover::tick(Time now) {
   const Duration gap = now - std::exchange(ticked_at_, now);
   now = awake(now);
-  const Health before = crew_.health();
+  const std::pair before(crew_.health(), crew_.is_relieved());
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
   const bool is_warm = static_cast<double>(cold_) <= Policy::kMostCold * static_cast<double>(watches_.size());
+  peer_health_.tick(gap, now);
   crew_.measure({gap, streams_lateness_, work_, gauges_, is_warm, has_started}, now);
-  if (crew_.health() != before) log_info("this machine is {}", crew_.describe(now));
+  if (std::pair(crew_.health(), crew_.is_relieved()) != before)
+    log_info("this machine is {}", crew_.describe());
   review(now);
 }
 
 void Takeover::review(Time now) {
   bool beats = now >= next_beat_;
   for (auto& [node, peer] : peers_) {
-    if (!std::exchange(peer.vouches, crew_.present(node, now) != nullptr) || peer.vouches) continue;
+    if (!std::exchange(peer.vouches, peer_health_.present(node, now) != nullptr) || peer.vouches) continue;
     for (const Claim& claim : peer.claims) {
       if (watches_.contains(claim.stream)) doubtful_.insert(claim.stream);
     }
@@ -283,11 +288,11 @@ Duration Takeover::hold_up(const Peer& peer, StreamId stream) {
 
 Time Takeover::last_progress(StreamId stream, const Watch& watch) const {
   Time last = Time::min();
-  bool is_stranded = !watch.claimants.empty() && crew_.has_prompt_links();
+  bool is_stranded = !watch.claimants.empty() && peer_health_.has_prompt_links();
   for (const NodeId node : watch.claimants) {
     const Duration held_up = hold_up(peers_.at(node), stream);
-    last = std::max(last, crew_.heard_at(node) - held_up);
-    is_stranded &= held_up >= Policy::kLongestDelay && crew_.is_shunned(node);
+    last = std::max(last, peer_health_.heard_at(node) - held_up);
+    is_stranded &= held_up >= Policy::kLongestDelay && peer_health_.is_shunned(node);
   }
   return is_stranded ? last : std::max(last, watch.progress_at);
 }
@@ -312,9 +317,9 @@ bool Takeover::consider_doubtful(Time now) {
 bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   const Time last = last_progress(stream.record.id, watch);
   const bool is_orphan = !watch.claimants.empty() && std::ranges::all_of(watch.claimants, [&](NodeId node) {
-    return crew_.is_silent(node, now);
+    return peer_health_.is_silent(node, now);
   });
-  const Duration patience = std::max(is_orphan ? Policy::kSilence : crew_.patience(),
+  const Duration patience = std::max(is_orphan ? Policy::kSilence : peer_health_.patience(),
                                      stream.has_started || !watch.heir ? Duration() : Policy::kWhileOpening);
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
                      (now >= last + patience || (watch.claimants.empty() && last <= watch.closed_at));
@@ -341,7 +346,7 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
 
 size_t Takeover::count_votes(const StreamRecord& stream, Time now) const {
   return std::ranges::count_if(stream.replicas, [&](NodeId node) {
-    return node == self_ || (crew_.present(node, now) != nullptr &&
+    return node == self_ || (peer_health_.present(node, now) != nullptr &&
                              std::ranges::binary_search(peers_.at(node).beat.votes, stream.id));
   });
 }
@@ -356,10 +361,10 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
   Duration turns{};
   for (const NodeId node : record.replicas) {
     if (node == self_ || std::ranges::count(watch.claimants, node) != 0) continue;
-    const Vitals* const vitals = crew_.present(node, now);
+    const Vitals* const vitals = peer_health_.present(node, now);
     if (vitals != nullptr && vitals->is_ready(record.job_run)) {
       if (rank(node, vitals->health) < rank(self_, crew_.health()))
-        turns += (stream.has_started ? Policy::kTurn : Policy::kWhileOpening) + crew_.patience() -
+        turns += (stream.has_started ? Policy::kTurn : Policy::kWhileOpening) + peer_health_.patience() -
                  Policy::kPatience;
     } else if (!watch.heir && node == heir &&
                (vitals == nullptr || std::ranges::count(vitals->forgone, record.job_run) == 0)) {
@@ -377,15 +382,15 @@ void Takeover::name_heirs(Time now) {
   // The largest first, each to whoever would have least. What they have now counts half, since one that has
   // nothing must not get them all to catch up with at once.
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
-  const double steady = Policy::kUnsteady.at(crew_.least_jitter_ms(now));
+  const double steady = Policy::kUnsteady.at(crew_.gauge().least_jitter_ms());
   std::map<NodeId, double> bequeathed;
   std::vector<std::tuple<Health, double, NodeId, const Vitals*>> others;
   for (KnownStream* const stream : held) {
     others.clear();
     for (const NodeId node : stream->record.replicas) {
-      const Vitals* const vitals = crew_.present(node, now);
+      const Vitals* const vitals = peer_health_.present(node, now);
       if (vitals != nullptr && vitals->is_ready(stream->record.job_run))
-        others.emplace_back(vitals->health, vitals->record, node, vitals);
+        others.emplace_back(vitals->health, vitals->plea, node, vitals);
     }
     // One that isn't fit inherits too if every commit would then wait for it, unless it stalls even now. This
     // machine may only pause, and the streams would be left there.
@@ -395,7 +400,7 @@ void Takeover::name_heirs(Time now) {
             std::get<const Vitals*>(others.back())->lateness.machine > Policy::kKeepingUp))
       others.pop_back();
     std::tuple best(true, HUGE_VAL, self_);
-    for (const auto& [health, record, node, vitals] : others)
+    for (const auto& [health, plea, node, vitals] : others)
       best = std::min(best, {stream->is_fragile && vitals->jitter_ms > steady,
                              (bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
     const std::optional<NodeId> heir = others.empty() ? std::nullopt : std::optional(std::get<NodeId>(best));
@@ -415,7 +420,7 @@ void Takeover::name_second_heirs(const std::vector<KnownStream*>& held, std::map
     std::map<NodeId, double>& more = in_place_of[stream->heir];
     std::pair<double, std::optional<NodeId>> best(HUGE_VAL, std::nullopt);
     for (const NodeId node : stream->record.replicas) {
-      const Vitals* const vitals = crew_.present(node, now);
+      const Vitals* const vitals = peer_health_.present(node, now);
       if (node == stream->heir || vitals == nullptr || !vitals->is_ready(stream->record.job_run)) continue;
       best = std::min(
           best, {(bequeathed[node] + more[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
@@ -465,16 +470,16 @@ void Takeover::send_beats(Time now) {
   for (const KnownStream* const stream : streams_.held) {
     const Duration waited = std::min(stream->spell->waited, Policy::kLongestDelay);
     const std::vector<NodeId>& replicas = stream->record.replicas;
-    const bool may_hand_over = waited < Policy::kLongestDelay && crew_.has_prompt_links();
+    const bool may_hand_over = waited < Policy::kLongestDelay && peer_health_.has_prompt_links();
     // Its heir's bid would meet its successor's, and each might win an end.
     const bool is_to_blame =
-        crew_.is_to_blame() && !may_hand_over && !hand_overs_.is_accepted(stream->record.id);
+        crew_.health() == Health::kShunned && !may_hand_over && !hand_overs_.is_accepted(stream->record.id);
     if (waited < Policy::kBeat) continue;
-    const bool tells_all = is_to_blame || !crew_.has_majority_of(replicas, now);
+    const bool tells_all = is_to_blame || !peer_health_.has_majority_of(replicas, now);
     const bool is_stuck =
         stream->spell->stage != Spell::Stage::kBidding && stream->spell->waited >= Policy::kStuckAfter;
     for (const NodeId node : replicas) {
-      const Vitals* const vitals = is_stuck ? crew_.present(node, now) : nullptr;
+      const Vitals* const vitals = is_stuck ? peer_health_.present(node, now) : nullptr;
       if (tells_all || (vitals != nullptr && vitals->lateness.worst() < Policy::kKeepingUp))
         beats[node].hold_ups.push_back({stream->record.id, static_cast<uint32_t>(waited / milliseconds(1))});
     }

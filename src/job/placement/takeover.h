@@ -61,7 +61,7 @@ class Takeover {
 
   Health health() const { return crew_.health(); }
   bool is_slow() const {
-    return health() >= Health::kLate || crew_.has_slow_disk() || crew_.has_slow_units();
+    return health() >= Health::kLate || crew_.gauge().has_slow_disk() || crew_.has_slow_units();
   }
 
  private:
@@ -129,6 +129,7 @@ class Takeover {
   std::set<StreamId> doubtful_;
   size_t cold_ = 0;  ///< Of `streams_`.
   std::map<NodeId, SpareBatons> unsent_batons_;
+  PeerHealth peer_health_{self_};
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
   Shedding shedding_;

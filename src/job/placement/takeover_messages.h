@@ -14,7 +14,7 @@ namespace seamgrid {
 enum class Health : uint8_t {
   kFit,      ///< Only such a machine is handed streams.
   kProving,  ///< It has lately started, or been cut off.
-  kLate,     ///< It keeps the streams that keep up, since the others can't do without it.
+  kLate,     ///< It keeps what the others have no room for.
   kShunned,  ///< It hands over all its streams.
 };
 
@@ -39,15 +39,18 @@ struct Vitals {
   int64_t sent_us = 0;        ///< By its own clock.
   /// The receiver's last `sent_us`, plus the time since that came.
   std::optional<int64_t> echo_us;
-  double record = 0;    ///< Its highest `Lateness::worst`, which fades.
+  double record = 0;    ///< `Lateness::worst`, for the previous release.
   double capacity = 1;  ///< Machines get work in proportion to this.
   double speed = 0;     ///< See `NodeNews`.
   double jitter_ms = 0;
   double usual_speed = 0;       ///< In its cell, which `capacity` goes by.
   double busy = 0;              ///< See `NodeNews`.
   std::vector<RunTag> forgone;  ///< The runs that it can't get ready for.
+  /// How busy it asks its mates' units to become, so that it has less to do. 0 for not at all. See `Relief`.
+  double plea = 0;
+  bool is_relieved = false;  ///< Its plea has been met, in part at least.
   SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity, speed, jitter_ms, usual_speed,
-            busy, forgone)
+            busy, forgone, plea, is_relieved)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };

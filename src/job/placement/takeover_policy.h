@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "base/backoff.h"
 
 namespace seamgrid {
@@ -8,6 +10,11 @@ namespace seamgrid {
 /// reasons.
 struct TakeoverPolicy {
   using Ms = std::chrono::milliseconds;
+
+  /// What a mean with that `memory` keeps of its past, over a `gap`.
+  static double fading(Duration gap, Duration memory) {
+    return std::exp(-to_seconds(gap) / to_seconds(memory));
+  }
 
   /// A generator that wakes later than this has been stalled, and knows for how long.
   static constexpr Duration kTick = Ms(10);
@@ -76,24 +83,22 @@ struct TakeoverPolicy {
   /// ms.
   static constexpr Duration kDiskStall = Ms(100);
   static constexpr Bound kSlowDisk{2, 0.6};
-  /// While the usual stream is later than this, the others have no room for a late machine's streams.
-  static constexpr double kOverloaded = 2;
-  /// One that can't be shunned loses the streams that it holds up only while the usual one is this prompt.
+  /// Streams that are no later than this keep up.
   static constexpr double kKeepingUp = 0.25;
   /// For how long a machine must have had a majority to be fit.
   static constexpr Duration kProving = Ms(2000);
   /// And no more than this share of its replicas may be cold.
   static constexpr double kMostCold = 0.05;
-  /// One that is shunned may only seem well. So its worst lateness fades this slowly, and it must not have
-  /// been late for as long. That doubles with each relapse, and holds for a generator that has ended too.
+  /// One that has given up work may only seem well, so it must be calm for this long. That doubles with each
+  /// relapse, and holds for a generator that has ended too.
   static constexpr Backoff kProbation{Ms(8000), Ms(256'000)};
   static constexpr Duration kRelapseWithin = Ms(30'000);
+  /// `sound_for` includes the `last` probation.
+  static Duration next_probation(Duration last, Duration sound_for) {
+    return kProbation.after(sound_for < last + kRelapseWithin ? last : Duration());
+  }
   /// For the latter, while its help is wanted. A machine that has just started stalls for some ten seconds.
   static constexpr int kShortenedBy = 4;
-  /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
-  static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
-  /// So many fit machines are always left.
-  static constexpr int kFewest = 2;
   /// A node's speed is a mean over this time. It changes its share of the work once it is off by this factor.
   static constexpr Duration kSpeedMemory = Ms(8000);
   static constexpr double kSpeedStep = 1.3;
@@ -102,26 +107,39 @@ struct TakeoverPolicy {
   // Load, as the share of its units' time that a machine uses. They take under half of its CPU time, and
   // lateness is steep in that.
 
-  /// A late machine is shunned if the fit ones stay below this. Otherwise it only asks for less work,
+  /// Below this, more work makes no stream late. So a `Relief`'s plea starts here,
   static constexpr double kBusy = 0.3;
-  static constexpr Duration kVigourFalls = Ms(10'000);
-  static constexpr Duration kVigourReturns = Ms(60'000);
-  static constexpr double kLeastVigour = 0.5;
-  /// unless it passes this,
-  static constexpr Bound kFarBehind{2, 0.2};
-  /// even with its streams so much less late for each whole share that it can still give up.
-  static constexpr double kCuredByAShare = 0.8;
-  /// Beyond this they want it back as soon as it is calm, and shed streams to other cells.
-  static constexpr double kStrained = 0.34;
-  /// Less than a majority is never filled beyond this.
+  /// and is at once so much higher for each unit by which its lateness is over the usual.
+  static constexpr double kPleaAtOnce = 0.1;
+  /// It rises further by so much for each unit beyond the tolerated, and fades while the machine is calm,
+  static constexpr double kPleaPerSecond = 0.2;
+  static constexpr double kTolerated = 0.1;
+  static constexpr Duration kPleaMemory = Ms(30'000);
+  /// and ends here, where all streams would be late.
   static constexpr double kFull = 0.5;
+  /// A machine that passes this would be late with any share, and pleads for that at once.
+  static constexpr Bound kHopeless{2, 0.6};
+  /// One whose own stalls pass this makes every stream miss, so it may fill a majority further still.
+  static constexpr Bound kStalling{2, 0.2};
+  static constexpr double kFullest = 0.7;
+  /// So many machines always keep their whole shares.
+  static constexpr size_t kFewest = 2;
+  /// A late machine's share changes by no less than this.
+  static constexpr double kShareStep = 0.2;
+  /// If the usual stream gets later than this beside a machine that has given up work, its mates are left
+  /// that part of the work that they had then. That lasts long, since each new try may overload them all.
+  static constexpr double kOverloaded = 2;
+  static constexpr double kBelowOverload = 0.9;
+  static constexpr Duration kOverloadMemory = Ms(600'000);
+  /// Beyond this, a machine whose cell is short sheds streams to other cells.
+  static constexpr double kStrained = 0.34;
 
   // Steadiness: the mean delay of a generator's wake-ups, in ms, beside the steadiest machine's.
 
   static constexpr Duration kJitterMemory = Ms(10'000);
   static constexpr Bound kSteady{1.5, 0.1};
   static constexpr Bound kUnsteady{2, 0.2};
-  /// A late machine beyond this would be late with any share. It gets no trial, even if it is missed.
+  /// A host that is this busy would make streams late again. Without any, only the wake-ups show it.
   static constexpr Bound kCrowded{2, 0.4};
   /// A stream whose windows are this many times the mean is *fragile*. They take so long that a short stall
   /// makes them late, and are so few that three late ones are 1%. It is kept on steady machines.
@@ -170,7 +188,7 @@ struct TakeoverPolicy {
   static constexpr double kChoiceStep = 0.75;
 
   static_assert(kSlackWhenBusy < kSlack && kBusy < kStrained && kStrained < kFull &&
-                kLate.plus < kFarBehind.plus && kOfferLifetime < kPromiseLifetime);
+                kLate.plus < kStalling.plus && kOfferLifetime < kPromiseLifetime);
   static_assert(2 * kClearOfWindow + kLongestDrain < kOfferLifetime);
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kSilence && kSilence < kPatience);
@@ -178,8 +196,7 @@ struct TakeoverPolicy {
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
   static_assert(kLatenessMemory < kProbation.first && kKeepingUp < kOverloaded);
-  static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus &&
-                kUnsteady.plus < kCrowded.plus);
+  static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };
