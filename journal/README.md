@@ -71,6 +71,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Intervals for distances that weren't run](decisions/projections.md)
 - [Racks](decisions/racks.md)
 - [Splitting missed rare faults](decisions/rare-faults.md)
+- [A late machine gives up only what its mates have room for](decisions/relief.md)
 - [A return that nobody feels, and a death that only its own streams feel](decisions/returns.md)
 - [Version 6 of the model](decisions/revised-models.md)
 - [Routing by reported load](decisions/routing.md)

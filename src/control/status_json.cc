@@ -101,19 +101,19 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog, const std::v
   return result;
 }
 
-/// Every unfinished job, and the latest others.
+/// Every unfinished job, the latest that have failed, and the latest others.
 Json jobs_json(const ClusterStatus& status, const Paces& paces) {
   constexpr size_t kMostEnded = 20;
   std::vector<const JobRecord*> jobs;
   for (const auto& [id, job] : status.catalog.jobs) jobs.push_back(&job);
   std::ranges::sort(jobs, {}, [](const JobRecord* job) {
     const JobRun& run = job->current();
-    return std::tuple(run.has_ended(), -run.ended_ms, run.submitted_ms);
+    return std::tuple(run.has_ended(), run.state != RunState::kFailed, -run.ended_ms, run.submitted_ms);
   });
   Json shown = Json::array();
-  for (size_t ended = 0; const JobRecord* job : jobs) {
+  for (std::map<bool, size_t> ended; const JobRecord* job : jobs) {
     const JobRun& run = job->current();
-    if (run.has_ended() && ++ended > kMostEnded) break;
+    if (run.has_ended() && ++ended[run.state == RunState::kFailed] > kMostEnded) continue;
     const std::optional<RunPace> pace = run.state == RunState::kRunning && paces.contains(run.tag)
                                             ? std::optional(paces.at(run.tag))
                                             : std::nullopt;

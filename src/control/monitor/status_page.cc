@@ -19,12 +19,12 @@ constexpr std::string_view kHead = R"(<!doctype html>
 <meta name="viewport" content="width=device-width, initial-scale=1"><title>Seamgrid status</title>
 <style>
 :root { color-scheme: light dark; font: 15px/1.45 system-ui, sans-serif }
-body { max-width: 76rem; margin: 1.5rem auto; padding: 0 1rem }
+body { max-width: 90rem; margin: 1.5rem auto; padding: 0 1rem }
 h1 { font-size: 1.5rem; margin: 0 } h1 small, th, dt, .note { color: GrayText; font-weight: 400 }
 h2 { font-size: 1.1rem; margin: 1.8rem 0 .3rem }
 dl { display: flex; flex-wrap: wrap; gap: .5rem 3rem } dd { margin: 0; font-size: 1.5rem }
 section { overflow-x: auto } table { border-collapse: collapse; width: 100% }
-th, td { padding: .25rem .6rem; border-bottom: 1px solid #8884; text-align: left; white-space: nowrap }
+th, td { padding: .25rem .6rem; border-bottom: 1px solid #8884; text-align: left } td { white-space: nowrap }
 td.text { white-space: normal; overflow-wrap: break-word; max-width: 20rem }
 .number { text-align: right; font-variant-numeric: tabular-nums }
 figure { display: flex; flex-wrap: wrap; gap: 1rem; margin: 1rem 0 }
@@ -155,22 +155,28 @@ std::string streams_html(const Json& all) {
 
 std::string jobs_html(const Json& jobs) {
   if (jobs.empty()) return {};
-  std::string html = table_html("Jobs", job_rows(jobs),
-                                {{"id", "Job", Style::kText},
-                                 {"user", "User", Style::kText},
-                                 {"name", "Name", Style::kText},
-                                 {"state", "State", Style::kText},
-                                 {"seconds", "Seconds", Style::kCount},
-                                 {"seconds_left", "Seconds left", Style::kCount},
-                                 {"backlog", "Backlog", Style::kCount},
-                                 {"lag_ms", "Worst lag, ms", Style::kTenths},
-                                 {"cores_wanted", "Cores wanted", Style::kTenths},
-                                 {"cores_used", "Cores used", Style::kTenths},
-                                 {"core_seconds", "Core-seconds", Style::kTenths},
-                                 {"lag_p99_ms", "p99 lag, ms", Style::kTenths},
-                                 {"shots", "Shots", Style::kCount},
-                                 {"errors", "Errors", Style::kCount},
-                                 {"reason", "Reason", Style::kText}});
+  Json rows = job_rows(jobs);
+  std::vector<Column> columns{{"id", "Job", Style::kText},
+                              {"user", "User", Style::kText},
+                              {"name", "Name", Style::kText},
+                              {"state", "State", Style::kText},
+                              {"reason", "Reason", Style::kText},
+                              {"seconds", "Seconds", Style::kCount},
+                              {"seconds_left", "Seconds left", Style::kCount},
+                              {"core_seconds", "Core-seconds", Style::kTenths},
+                              {"lag_p99_ms", "p99 lag, ms", Style::kTenths},
+                              {"backlog", "Backlog", Style::kCount},
+                              {"lag_ms", "Worst lag, ms", Style::kTenths},
+                              {"cores_wanted", "Cores wanted", Style::kTenths},
+                              {"cores_used", "Cores used", Style::kTenths},
+                              {"shots", "Shots", Style::kCount},
+                              {"errors", "Errors", Style::kCount}};
+  std::erase_if(columns, [&](const Column& column) {
+    return std::all_of(rows.begin(), rows.end(), [&](const Json& row) {
+      return row.at(column.key).is_null() || row.at(column.key) == "";
+    });
+  });
+  std::string html = table_html("Jobs", rows, columns);
   for (const Json& job : jobs) html += error_rate_chart(job);
   return html;
 }
