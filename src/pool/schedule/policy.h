@@ -71,11 +71,13 @@ constexpr Duration kClockMemory = std::chrono::seconds(10);
 
 /// A leg must save its window's end this much work, since it takes a tenth more CPU time, and its scout's.
 constexpr Duration kLeastLeg = microseconds(2500);
-/// Until the window's end is near, a leg is a narrow grid of such boxes, or so many times as long as its
-/// scout.
+/// A stream may stop at any round, so a leg is short. It fits one unit then, which is cheaper too.
+constexpr Duration kShortLeg = milliseconds(4);
+/// It is longer by its scout: so many times that, as far as a narrow grid of such boxes allows.
+constexpr double kScoutsPerLeg = 4;
 constexpr Duration kLegBox = milliseconds(6);
-constexpr double kScoutsPerLeg = 2;
-static_assert(kLeastLeg < kLegBox && kLegBox < kLongBox);
+constexpr double kLeastScoutsPerLeg = 2;
+static_assert(kLeastLeg < kShortLeg && kShortLeg < kLegBox && kLegBox < kLongBox);
 /// Of one stream's complete windows, as after a takeover.
 constexpr uint32_t kMostWindowsInLegs = 2;
 /// The last but one starts its time and this long before the window's last round is expected.

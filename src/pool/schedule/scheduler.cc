@@ -102,7 +102,9 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   Duration patience{};
   if (is_for_the_planner(*task)) {
     const PoolLoad pool = load_for(*task, now);
-    shape = fit_to_leg(task->source->model->planner().narrowest(options.rule, task->cost, pool), *task);
+    // One unit takes a last leg at once, while a grid would wait its turn.
+    if (!task->is_last_leg() || task->cost > std::min(2 * pool.wait, kLongestBox))
+      shape = fit_to_leg(task->source->model->planner().narrowest(options.rule, task->cost, pool), *task);
     if (const GridShape wide = fit_to_leg(shape_for_speed(*task, pool, now), *task);
         wide.units() > shape.units()) {
       shape = wide;
@@ -125,9 +127,18 @@ GridShape Scheduler::shape_for_speed(const Task& task, const PoolLoad& pool, Tim
   const GridShape shape =
       options.quickest_chain ? *options.quickest_chain : planner.plan(options.rule, task.cost, pool);
   if (shape.units() == 1) return shape;
-  const uint32_t most =
-      std::min({chain_limit_.next(now), pool.units, has_only_stalled ? task.stalled_boxes / 2 : UINT32_MAX});
+  const uint32_t most = std::min({chain_limit_.next(now), free_units(pool.units),
+                                  has_only_stalled ? task.stalled_boxes / 2 : UINT32_MAX});
   return shape.units() <= most ? shape : planner.quickest(options.rule, task.cost, most);
+}
+
+uint32_t Scheduler::free_units(uint32_t units) const {
+  for (auto each = attempts_.begin(); each != attempts_.end() && units != 0; ++each) {
+    const Attempt& attempt = each->second;
+    if (attempt.live && attempt.needs_prompt_workers && attempt.task->cost > kShortWait)
+      units -= std::min<size_t>(attempt.unanswered, units);
+  }
+  return units;
 }
 
 PoolLoad Scheduler::load_for(const Task& task, Time now) const {
@@ -138,7 +149,7 @@ PoolLoad Scheduler::load_for(const Task& task, Time now) const {
           .busy_with_others = others_load(*task.source, now),
           // One more unit's worth, so that a stall on an idle pool is soon forgotten.
           .starved = starved / (starved + recent_work_.units(now) + 1),
-          .wait = local_.backlog(Priority::kPrompt) / units};
+          .wait = (local_.backlog(Priority::kUrgent) + local_.backlog(Priority::kPrompt)) / units};
 }
 
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }

@@ -86,6 +86,9 @@ class Scheduler {
   void place(const TaskPtr& task, Time now);
   /// The chain that would finish a prompt task sooner, as far as the pool has units and cores for that.
   GridShape shape_for_speed(const Task& task, const PoolLoad& pool, Time now);
+  /// Of so many, those that no prompt work needs for over a moment. A wider grid's first boxes would only
+  /// poll.
+  uint32_t free_units(uint32_t units) const;
   PoolLoad load_for(const Task& task, Time now) const;
   /// For a task from the fair queue: one unit, unless its window outgrows a cache.
   GridShape shape_in_turn(const Task& task, Time now) const;

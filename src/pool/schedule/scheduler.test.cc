@@ -217,6 +217,28 @@ TEST_F(SchedulerTest, GridsAreWideWhileIdleAndNarrowUnderLoad) {
   EXPECT_EQ(huge.result.value().units, kUnits);
 }
 
+TEST_F(SchedulerTest, AWindowIsCutForSpeedOnlyForTheUnitsThatAreFree) {
+  submit(microseconds(500));
+  submit(microseconds(500));
+  const Record& first = submit(milliseconds(2), {});
+  const Record& second = submit(milliseconds(2), {});
+  run_for(milliseconds(10));
+  EXPECT_EQ(first.result.value().units, 2);
+  EXPECT_EQ(second.result.value().units, 1);
+}
+
+TEST_F(SchedulerTest, ALastLegPassesALongQueueOnOneUnit) {
+  for (int i = 0; i < 50; i++) submit(milliseconds(1));
+  const Extent extent{.rounds = 400, .shot_length = 400};
+  const Parcel parcel{extent, {{0, 400, 0, failed_batch(extent, 0).edges}}, 400};
+  std::optional<TaskResult> result;
+  const auto done = [&](TaskResult its) { result = std::move(its); };
+  scheduler_.submit(std::make_shared<Task>(Task{stream({}), parcel, milliseconds(14), done, {.begin = 10}}),
+                    now_);
+  run_for(milliseconds(16));
+  EXPECT_EQ(result.value().units, 1);
+}
+
 TEST_F(SchedulerTest, APoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
   const auto source = stream({});
   const auto share_on_grids = [&](double box_slowness) {

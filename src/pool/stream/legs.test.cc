@@ -163,6 +163,20 @@ TEST_F(LegsTest, LeaveLittleOfASlowStreamsWindowsForTheirLastRounds) {
   EXPECT_LT(seen_.last_legs[0], kCore / 8);
 }
 
+TEST_F(LegsTest, AreShortUnlessTheirScoutsAreLong) {
+  const Model model = new_stream(Rule::kCorrelated, 0.05).model();
+  const auto first_leg = [&](Duration round_cost) {
+    LegPacer pacer(model, WindowSize(model));
+    pacer.on_rounds(1000, 1000 * round_cost, Time());
+    pacer.on_rounds(1000, 1000 * round_cost, Time() + 1s);
+    const LegEnds ends = pacer.next({}, 2000, 100'000, 4, Time() + 1s).value();
+    return std::pair(ends.own, ends.scout - ends.own);
+  };
+  EXPECT_NEAR(first_leg(10us).first, 400, 1);
+  const auto [own, scout] = first_leg(60us);
+  EXPECT_NEAR(own, 4 * scout, 4);
+}
+
 TEST_F(LegsTest, GiveTheReferencesEdgesThoughClustersOutlastTheScouts) {
   TestStream stream = new_stream(Rule::kPlain, 0.3);
   stream.add({.length = 2 * kCore, .max_batch = 20});
