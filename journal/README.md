@@ -62,6 +62,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Compiling models](decisions/models.md)
 - [Host names, and links that heal](decisions/names-and-redials.md)
 - [The node's loop, and the night as a whole](decisions/node-loop.md)
+- [One cadence for a job's rounds](decisions/one-cadence.md)
 - [One stream runner, which the simulator runs](decisions/one-stream-runner.md)
 - [A device checks and reserves first, and fences last](decisions/opening.md)
 - [Checking Stim's decomposed model against the circuit](decisions/own-errors.md)

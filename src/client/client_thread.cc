@@ -68,7 +68,8 @@ void ClientThread::set_period() {
   const size_t streams = pace_ == Pace::kOverflow ? SIZE_MAX : core_.streams();
   const Duration period =
       turn_period(static_cast<double>(std::exchange(batches_, 0)) / seconds, links_, streams);
-  loop_.set_least_period(core_.may_turn_slowly() ? TurnClock::lengthened(period) : period);
+  loop_.set_least_period(period != Duration() && core_.may_turn_slowly() ? TurnClock::kPeriodForJobs
+                                                                         : period);
   counting_ = period != Duration();
   if (counting_) clock_timer_->set(loop_.now() + kCountFor);
 }

@@ -140,7 +140,7 @@ class Node::State final : roundlog::Host {
   std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
     turn_clock_.count_batch();
     if (const HeldStream* const held = streams_.find(stream); held && !may_wait_long(held->record))
-      held->record.low_latency ? turn_clock_.hurry(loop_.now()) : turn_clock_.keep_short(loop_.now());
+      held->record.low_latency ? turn_clock_.hurry(loop_.now()) : turn_clock_.note_other_stream(loop_.now());
     return streams_.admit(stream, batch);
   }
 
@@ -391,7 +391,7 @@ class Node::State final : roundlog::Host {
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       const Duration period = turn_clock_.period(now, streams_.count_in_use());
       machine_.set_least_period(period);
-      has_long_turns_ = period > TurnClock::kLongestPeriod;
+      has_long_turns_ = period != Duration() && turn_clock_.is_for_jobs(now);
       note_longest_turn(now);
       moves_.review(now);
       inform_control_plane();

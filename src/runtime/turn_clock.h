@@ -20,18 +20,16 @@ class TurnClock {
   static constexpr double kShareOfGap = 0.02;
   static constexpr Duration kHurryLasts = std::chrono::seconds(3);
 
-  static constexpr Duration kLongestPeriodForJobs = std::chrono::milliseconds(4);
-
-  /// The period of a loop that has only `may_wait_long` streams, where others would have `period`. See
-  /// journal/decisions/longer-turns.md.
-  static Duration lengthened(Duration period) { return std::min(4 * period, kLongestPeriodForJobs); }
+  /// Of a loop that has only `may_wait_long` streams, if it has a clock at all. Their batches have gathered
+  /// at their source, so a longer turn would save little. See journal/decisions/one-cadence.md.
+  static constexpr Duration kPeriodForJobs = std::chrono::milliseconds(1);
 
   /// At `batches_for_millisecond` a second, the period is 1 ms.
   explicit TurnClock(double batches_for_millisecond) : batches_for_millisecond_(batches_for_millisecond) {}
 
   void count_batch() { batches_++; }
-  /// Periods aren't `lengthened` for a while, since a stream that may not wait long is using the loop.
-  void keep_short(Time now) { short_until_ = now + kHurryLasts; }
+  /// It isn't for jobs alone for a while, since a stream that may not wait long is using the loop.
+  void note_other_stream(Time now) { others_until_ = now + kHurryLasts; }
   /// There is no clock for a while, since a stream of low latency is using the loop.
   void hurry(Time now) { hurried_until_ = now + kHurryLasts; }
 
@@ -44,15 +42,16 @@ class TurnClock {
     const Duration period =
         from_seconds(std::max(1e-3 * rate / batches_for_millisecond_, saves_turns ? in_a_turn / rate : 0));
     if (period < kShortestPeriod || now < hurried_until_) return {};
-    return now < short_until_ ? std::min(period, kLongestPeriod) : lengthened(period);
+    return is_for_jobs(now) ? kPeriodForJobs : std::min(period, kLongestPeriod);
   }
+  bool is_for_jobs(Time now) const { return now >= others_until_; }
 
  private:
   const double batches_for_millisecond_;
   uint64_t batches_ = 0;
   Time since_;
   Time hurried_until_;
-  Time short_until_;
+  Time others_until_;
 };
 
 }  // namespace seamgrid

@@ -12,7 +12,7 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   Time now;
   const auto period_at = [&](int batches_per_second) {
     for (int batch = 0; batch < batches_per_second; batch++) clock.count_batch();
-    clock.keep_short(now);
+    clock.note_other_stream(now);
     return clock.period(now += 1s);
   };
   EXPECT_EQ(period_at(1000), 0ms);
@@ -25,7 +25,7 @@ TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
   EXPECT_EQ(period_at(16'000), 1ms);
 }
 
-TEST(TurnClock, TurnsAreLongOnlyWhileEveryStreamMayWait) {
+TEST(TurnClock, JobsAloneHaveOnePeriod) {
   TurnClock clock(16'000);
   Time now;
   const auto period_at = [&](int batches_per_second) {
@@ -33,11 +33,11 @@ TEST(TurnClock, TurnsAreLongOnlyWhileEveryStreamMayWait) {
     return clock.period(now += 2s);
   };
   EXPECT_EQ(period_at(2 * 1000), 0ms);
-  EXPECT_EQ(period_at(2 * 8000), 2ms);
-  EXPECT_EQ(period_at(2 * 500'000), TurnClock::kLongestPeriodForJobs);
-  clock.keep_short(now);
-  EXPECT_EQ(period_at(2 * 16'000), 1ms);
-  EXPECT_EQ(period_at(2 * 16'000), 4ms);
+  EXPECT_EQ(period_at(2 * 4000), TurnClock::kPeriodForJobs);
+  EXPECT_EQ(period_at(2 * 500'000), TurnClock::kPeriodForJobs);
+  clock.note_other_stream(now);
+  EXPECT_EQ(period_at(2 * 32'000), 2ms);
+  EXPECT_EQ(period_at(2 * 32'000), TurnClock::kPeriodForJobs);
   clock.hurry(now);
   EXPECT_EQ(period_at(2 * 16'000), 0ms);
 }
@@ -46,7 +46,7 @@ TEST(TurnClock, SlowStreamsShareTurnsOnlyIfThereAreEnoughBatches) {
   const auto period = [](int batches, size_t streams) {
     TurnClock clock(16'000);
     for (int batch = 0; batch < batches; batch++) clock.count_batch();
-    clock.keep_short({});
+    clock.note_other_stream({});
     return clock.period(Time(1s), streams);
   };
   EXPECT_EQ(period(2000, 2000), 2ms);

@@ -18,7 +18,13 @@ class ClientCore {
  public:
   /// For `Links::flush`. A client with few streams has little to gather. See
   /// journal/measurements/packets-and-waits.md.
-  static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
+  ///
+  /// Those bytes cost more than the packet that carries them. By the next turn they might need two of the
+  /// largest.
+  static constexpr Links::Rest kRest{std::chrono::milliseconds(2), size_t{32} << 10};
+  /// While it `may_turn_slowly`. It is the one long wait on a job's way, and sets how often the nodes answer.
+  /// See journal/decisions/one-cadence.md.
+  static constexpr Links::Rest kRestForJobs{std::chrono::microseconds(3500), SendQueue::kPartBytes};
   static constexpr Duration kRestPerOtherStream = std::chrono::microseconds(100);
 
   ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
@@ -35,7 +41,7 @@ class ClientCore {
   size_t streams() const { return std::max(producer_ends_.size(), consumer_ends_.size()); }
   /// Whether all of its streams `may_wait_long`.
   bool may_turn_slowly() const { return impatient_ends_ == 0; }
-  void never_rest() { longest_rest_ = {}; }
+  void never_rest() { may_rest_ = false; }
 
   // For `StreamEnd`.
 
@@ -48,7 +54,7 @@ class ClientCore {
   void receive(NodeId from, wire::FromNode& message, Time now);
   void defer_end_of_turn();
   void end_turn();
-  Duration longest_rest() const;
+  Links::Rest rest() const;
   void stop_idling();
   void ring_alarms(Time now);
   void tick();
@@ -70,7 +76,7 @@ class ClientCore {
   std::shared_ptr<ClientCore*> ending_turn_;
   const std::unique_ptr<Timer> timer_;
   const std::unique_ptr<Timer> flush_timer_;
-  Duration longest_rest_ = kLongestRest;
+  bool may_rest_ = true;
   Time next_slow_tick_;
   size_t impatient_ends_ = 0;
   size_t thin_ends_ = 0;

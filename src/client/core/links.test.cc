@@ -124,5 +124,52 @@ TEST_F(RejectionsInCells, CountAmongAllMembers) {
   expect_rejected();
 }
 
+/// For 400 ms, one of 50 streams sends a batch each millisecond, to nodes that are 6 ms away.
+struct Rests : testing::Test {
+  void send(uint64_t job_run, size_t bytes) {
+    for (StreamId id = 1; id <= 50; id++) {
+      const StreamRecord record{.id = id, .replicas = {0, 1, 2}, .placement = id, .job_run = job_run};
+      producers.emplace_back(cluster.core, record, [] {});
+    }
+    cluster.loop.run_for(100ms);
+    cluster.received.clear();
+    for (uint64_t batch = 0; batch < 400; batch++) {
+      const RoundBatch rounds{{{batch / 50, batch / 50}, 1, 1}, Blob(Bytes(bytes))};
+      producers[batch % 50].append(rounds, ProducerCore::Code::kUnchecked);
+      cluster.loop.run_for(1ms);
+    }
+  }
+  /// That had rounds.
+  size_t writes_to(NodeId node) const {
+    std::set<Time> times;
+    for (const auto& [time, to, message] : cluster.received) {
+      const auto* const request = std::get_if<roundlog::Request>(&message);
+      const auto* const append = request ? std::get_if<roundlog::Append>(&request->body) : nullptr;
+      if (to == node && append && !append->entries.empty()) times.insert(time);
+    }
+    return times.size();
+  }
+
+  SimulatedCluster cluster{3, {}, 6ms};
+  std::deque<ProducerCore> producers;
+};
+
+TEST_F(Rests, OfAUsersLinksAreShort) {
+  send(/*job_run=*/0, 100);
+  EXPECT_NEAR(writes_to(1), 400 / 2., 10);
+}
+
+TEST_F(Rests, OfAJobsLinksAreLongButItsOwnNodesHasNone) {
+  cluster.core.links().view().set_own(0);
+  send(/*job_run=*/1, 20'000);
+  EXPECT_EQ(writes_to(0), 400);
+  EXPECT_NEAR(writes_to(1), 400 / 3.5, 10);
+}
+
+TEST_F(Rests, EndWithEnoughBytes) {
+  send(/*job_run=*/1, SendQueue::kPartBytes);
+  EXPECT_EQ(writes_to(1), 400);
+}
+
 }  // namespace
 }  // namespace seamgrid
