@@ -54,3 +54,7 @@ So most steal is the wait of a halted virtual core for the host's scheduler. Eac
 
 **Wrong guess: that keeping the cores awake would help.** With a spinner of the idle class on every core, steal fell to 0.6, but half the part had a median of 39 ms and a p99 of 496. The whole part fell 17 s behind, and the 0.1% stream had 55 and 430 ms.
 The spinners probably took time from the tunnel, which runs in another control group, or from the cores' other hardware threads. That wasn't traced.
+
+## Questions for five machines
+
+1. Which of a round's waits make up the 19 ms, and what do shorter turns cost in the virtual network's CPU? Local nodes show neither the hosts' wake-ups nor that cost.
