@@ -58,3 +58,8 @@ The spinners probably took time from the tunnel, which runs in another control g
 ## Questions for five machines
 
 1. Which of a round's waits make up the 19 ms, and what do shorter turns cost in the virtual network's CPU? Local nodes show neither the hosts' wake-ups nor that cost.
+
+## Questions for the second 25
+
+1. Do stripes that are dealt to the quickest machine, and dealt again when late, cut the tail that a fixed order gave?
+2. Does relief in proportion end the herding, and what is left of a rack's loss?
