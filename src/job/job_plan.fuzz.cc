@@ -5,6 +5,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "catalog/record.h"
+#include "job/files/job_files.h"
+#include "job/files/run_devices.h"
 #include "job/job_report.h"
 #include "model/fixtures.testing.h"
 #include "rounds/codec.h"
