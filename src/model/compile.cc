@@ -132,7 +132,7 @@ Draft model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
   const Model whole_shots = Model::trusted(store_model(parts));
   const Model model = whole_shots.with_windowing(
       default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables));
-  return {{model, std::move(noise)},
+  return {NoisyModel{model, std::move(noise)},
           windowing_for_unknown_observables(model, sample.dem.mechanisms, sample.layers),
           {kinds.scale, std::move(kinds.random_edges)}};
 }

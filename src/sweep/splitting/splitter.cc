@@ -47,7 +47,8 @@ Splitter::Plan::Plan(const ShotSource& source, const KernelModel& tables,
   const Mixture whole{.heated = Mixture::bands_of(space, all)};
   const std::optional<double> heat = heat_needed(whole, judge, dice);
   if (heat == 1) {
-    parts.push_back({{all}, {{Ladder::find(whole, judge, dice)}}});
+    // If a later initializer throws, g++ 12 destroys a nested aggregate twice, unless its type is named.
+    parts.push_back({Spot{all}, {Stratum{Ladder::find(whole, judge, dice)}}});
     return;
   }
   FaultSizes sizes = fault_sizes(space, judge);

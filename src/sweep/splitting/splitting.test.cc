@@ -295,5 +295,17 @@ TEST(Splitting, TrialsNeverCountAndWideOnesAreDoneAgainLarger) {
   EXPECT_EQ(prefix.tally().runs, 0);
 }
 
+TEST(Splitting, PlanningMayBeGivenUpAtAnyMoment) {
+  const ShotSource source = source_of(repetition_code(5, 0.3));  // It needs no heat.
+  const KernelModel tables(source.device->model);
+  const Splitter splitter(source, tables);
+  int most_asked = 0;
+  for (std::optional<SplitOutcome> outcome; !outcome; ++most_asked)
+    outcome = splitter.run({0}, [&, asked = 0]() mutable { return ++asked > most_asked; });
+  EXPECT_GT(most_asked, 2);
+  const auto never = [] { return false; };
+  EXPECT_EQ(splitter.run({0}, never)->per_shot, Splitter(source, tables).run({0}, never)->per_shot);
+}
+
 }  // namespace
 }  // namespace seamgrid
