@@ -40,6 +40,18 @@ def compile_ratios(
     edges: list[tuple[int, int, float, list[int], list[tuple[list[int], float]]]],
     /,
 ) -> Model: ...
+
+# An error model's unrolled errors, in their order. It gives the sets of observables, which the rest number;
+# each edge's ends, and its errors' chances by their set; the edges and chances of errors with several pieces;
+# and the chance that errors without detectors flip each set.
+def group_errors(
+    dem: str, /
+) -> tuple[
+    list[list[int]],
+    list[tuple[tuple[int, int], list[tuple[int, list[float]]]]],
+    list[tuple[list[int], list[float]]],
+    dict[int, float],
+]: ...
 def compile_model(dem: str, source_name: str, /) -> Model: ...
 def compile_file_and_keep_text(path: str | os.PathLike[str], /) -> tuple[Model, bytes]: ...
 def compile_model_file(path: str | os.PathLike[str], /) -> Model: ...

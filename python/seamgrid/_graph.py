@@ -1,11 +1,12 @@
 """A matching graph as PyMatching's users build one: edge by edge, or from a check matrix."""
 
 import functools
+import gc
 import math
 import operator
 import statistics
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
@@ -14,7 +15,7 @@ import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._arrays import unpack
-from seamgrid._core import EdgeSums, Error, compile_ratios
+from seamgrid._core import EdgeSums, Error, compile_ratios, group_errors
 from seamgrid._correlations import Ends, JointError, errors_for, rate, shares_of, split_error
 from seamgrid._padded_model import PaddedModel
 from seamgrid.model import Model
@@ -100,24 +101,16 @@ _MERGES: dict[str, Callable[[Edge, Edge], Edge]] = {
 }
 
 
-def _pieces(error: stim.DemInstruction) -> tuple[dict[tuple[int, ...], frozenset[int]], frozenset[int]]:
-    """The observables of each piece that remains, by its detectors; and the error's own, if none remains."""
-    pieces: dict[tuple[int, ...], frozenset[int]] = {}
-    loose: frozenset[int] = frozenset()
-    for group in error.target_groups():
-        nodes: set[int] = set()
-        faults: set[int] = set()
-        for target in group:
-            (nodes if target.is_relative_detector_id() else faults).symmetric_difference_update([target.val])
-        key = tuple(sorted(nodes))
-        if key and key not in pieces:
-            pieces[key] = frozenset(faults)
-        else:
-            loose ^= faults ^ pieces.pop(key, frozenset())
-    if not pieces:
-        return pieces, loose
-    pieces[next(iter(pieces))] ^= loose
-    return pieces, frozenset()
+@contextmanager
+def _collector_paused() -> Iterator[None]:
+    """A large graph is a million containers. Searching them for cycles would double its time."""
+    was_on = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_on:
+            gc.enable()
 
 
 def ends(node1: int, node2: int) -> tuple[int, int]:
@@ -175,31 +168,35 @@ class Graph:
     origin: Origin | None = None
 
     @classmethod
+    @_collector_paused()
     def from_detector_error_model(cls, model: stim.DetectorErrorModel) -> Self:
         """With the edges that the compiler finds (docs/models.md, "Edges")."""
-        chances: dict[tuple[int, ...], dict[frozenset[int], float]] = {}
-        joint_rates = defaultdict[tuple[tuple[int, ...], ...], float](float)
-        for error in model.flattened():
-            if error.type != "error" or (chance := error.args_copy()[0]) == 0:
-                continue
-            pieces, unseen = _pieces(error)
-            if len(pieces) > 1:
-                joint_rates[tuple(pieces)] += rate(chance)
-            for nodes, faults in (pieces or {(): unseen}).items():
-                parallel = chances.setdefault(nodes, {})
-                parallel[faults] = _either(parallel.get(faults, 0), chance)
-        likely = [faults for faults, chance in chances.pop((), {}).items() if chance > _CLEARLY_LIKELY]
+        sets, edges, joint_errors, unseen = group_errors(str(model))
+        faults_of = list(map(frozenset, sets))
+        likely = [faults_of[faults] for faults, chance in unseen.items() if chance > _CLEARLY_LIKELY]
+        rate_of = functools.cache(rate)
         origin = Origin(
             functools.reduce(operator.xor, likely, frozenset()),
             model.get_detector_coordinates(),
-            tuple((tuple(map(_ends_of, pieces)), joint) for pieces, joint in joint_rates.items()),
+            tuple(
+                (tuple([edges[i][0] for i in pieces]), functools.reduce(operator.add, map(rate_of, chances)))
+                for pieces, chances in joint_errors
+            ),
         )
         graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables, origin=origin)
-        for nodes, parallel in chances.items():
+
+        @functools.cache  # Rounds repeat.
+        def edge_of(by_faults: tuple[tuple[int, float], ...]) -> Edge:
+            parallel = {faults_of[faults]: chance for faults, chance in by_faults}
             faults = max(sorted(parallel, key=sorted), key=parallel.__getitem__)
-            if chance := functools.reduce(_either, parallel.values()):
-                rivals = [(ids, _weight(each)) for ids, each in parallel.items() if 0 < each < 1]
-                graph.add(list(nodes), Edge(faults, _weight(chance), chance).with_rivals(rivals), "disallow")
+            chance = functools.reduce(_either, parallel.values())
+            rivals = [(ids, _weight(each)) for ids, each in parallel.items() if 0 < each < 1]
+            return Edge(faults, _weight(chance) if chance else math.inf, chance).with_rivals(rivals)
+
+        for key, errors in edges:
+            edge = edge_of(tuple([(faults, functools.reduce(_either, each)) for faults, each in errors]))
+            if edge.error_probability:
+                graph.edges[key] = edge
         return graph
 
     @classmethod
@@ -290,7 +287,11 @@ class Graph:
         """With its boundary nodes made one. Of the edges that this makes parallel, the lightest stays."""
         merged = Graph()
         for key, edge in self.edges.items():
-            if (nodes := self._detectors(key)) and key[0] != key[1] and edge.weight != math.inf:
+            if key[0] == key[1] or edge.weight == math.inf:
+                continue
+            if not self.boundary:
+                merged.edges[key] = edge
+            elif nodes := self._detectors(key):
                 merged.add(nodes, edge, "smallest-weight")
         origin = self.origin and replace(self.origin, joint_errors=tuple(self._merged_errors(self.origin)))
         width = next((node + 1 for node in reversed(range(self.num_nodes)) if node not in self.boundary), 0)
@@ -303,8 +304,10 @@ class Graph:
 
     def _merged_errors(self, origin: Origin) -> Iterator[JointError]:
         for pieces, joint in origin.joint_errors:
-            merged = [_ends_of(nodes) for piece in pieces if (nodes := self._detectors(piece))]
-            left = tuple(piece for piece in dict.fromkeys(merged) if merged.count(piece) % 2)
+            left = pieces
+            if self.boundary:
+                merged = [_ends_of(nodes) for piece in pieces if (nodes := self._detectors(piece))]
+                left = tuple(piece for piece in dict.fromkeys(merged) if merged.count(piece) % 2)
             if len(left) > 1 and joint:
                 yield left, joint
 

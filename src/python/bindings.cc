@@ -74,6 +74,7 @@ NB_MODULE(_core, module) {
       .value("ONE_BIT_A_BYTE", BitRows::Packing::kOneBitAByte)
       .value("EIGHT_BITS_A_BYTE", BitRows::Packing::kEightBitsAByte);
   bind_model(module);
+  bind_grouped_errors(module);
   bind_ratios(module);
   bind_engine(module);
   bind_rates(module);

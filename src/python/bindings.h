@@ -17,6 +17,7 @@ namespace seamgrid {
 namespace nb = nanobind;
 
 void bind_model(nb::module_& module);
+void bind_grouped_errors(nb::module_& module);
 void bind_ratios(nb::module_& module);
 void bind_engine(nb::module_& module);
 void bind_rates(nb::module_& module);
