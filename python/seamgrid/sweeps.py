@@ -394,7 +394,7 @@ class Job:
     @contextmanager
     def _fetched(self) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(prefix="seamgrid-") as folder:
-            self._run("fetch", out=folder, plots=False)
+            self._run("fetch", out=folder, plots=False, failed_shots=False)
             yield Path(folder)
 
     def _read(self, read: Callable[[list[Entry], list[str], Path, int], list[Result]]) -> list[Result]:

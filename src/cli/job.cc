@@ -29,6 +29,7 @@ struct Options {
   double since_s = INFINITY;
   bool json = false;
   bool plots = true;
+  bool failed_shots = true;
   Path out;
   Path workload;
   WorkloadChanges changes;
@@ -110,7 +111,7 @@ void cancel(const Options& options, const Administration& cluster) {
 }
 
 void fetch(const Options& options, const Administration& cluster) {
-  fmt::print("{}", report_text(JobClient(cluster).fetch(options.id, options.out)));
+  fmt::print("{}", report_text(JobClient(cluster).fetch(options.id, options.out, options.failed_shots)));
   std::fflush(stdout);
   if (options.plots) plot_and_fit(options.out);
   fmt::print("The results are in {}.\n", options.out.string());
@@ -159,6 +160,8 @@ Command::Action configure(CLI::App& app) {
   add("cancel", "Stop a job, and keep what it has counted", cancel);
   CLI::App* const fetching = add("fetch", "Write the files that a sweep writes, as of now", fetch);
   fetching->add_flag("--plots", options->plots, "--plots=false leaves out the plots and fits");
+  fetching->add_flag("--failed_shots", options->failed_shots,
+                     "--failed_shots=false leaves out any that the job has saved");
   fetching->add_option("--out", options->out, "A directory with no results but this job's")
       ->required()
       ->type_name("DIR");

@@ -233,7 +233,7 @@ std::set<std::string> JobClient::points_of(const std::string& id) {
   return points;
 }
 
-Json JobClient::fetch(const std::string& id, const Path& path) {
+Json JobClient::fetch(const std::string& id, const Path& path, bool with_failed_shots) {
   const JobRecord job = find(id);
   OutDirectory out(path);
   const uint32_t last = job.number_of(job.current());
@@ -288,7 +288,7 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   }
   // Last, since the counts matter more.
   for (const JobRun& run : job.runs) {
-    if (!run.keeps_devices) continue;
+    if (!with_failed_shots || !run.keeps_devices) continue;
     if (const uint32_t number = job.number_of(run); number <= last)
       fetch_failed_shots(run, read_plan(run, reader()),
                          number == last ? report : results_now(job, run).report, reader(), path);

@@ -27,7 +27,7 @@ class JobClient {
   PriorRuns prior_runs_of(const JobRecord& job);
   /// Writes what a sweep writes, as of now, and returns the last run's report. `out` must be new, or hold an
   /// earlier fetch of this job, or the results that it went on from.
-  nlohmann::ordered_json fetch(const std::string& id, const Path& out);
+  nlohmann::ordered_json fetch(const std::string& id, const Path& out, bool with_failed_shots);
 
  private:
   struct Outlook {

@@ -61,6 +61,8 @@ def test_a_job_of_tasks_saves_a_sweeps_failed_shots_though_its_lead_is_killed(
     job.fetch(tmp_path / "job")
     cluster.kill(next((node["id"] for node in cluster.status()["nodes"] if leads(cluster, node["id"])), 0))
     job.wait().fetch(tmp_path / "job")
+    cluster.run("job", "fetch", job.id, "--out", tmp_path / "counts", "--plots=false", "--failed_shots=false")
+    assert not {"failed_shots", "replays"} & {path.name for path in (tmp_path / "counts").iterdir()}
     job.delete()
     point = sg.collect(tasks, out=tmp_path / "sweep", **options)[1].strong_id
     saved = []
