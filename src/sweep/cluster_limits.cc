@@ -57,18 +57,23 @@ double earliest_end_s(const PreparedEntry& prepared, const Pace& pace) {
                   std::max(entry.start_s, pace.start_s + static_cast<double>(shots) / pace.shots_per_s));
 }
 
+/// Models differ early, so this reads far less of them than their ids would.
+struct ByContent {
+  bool operator()(const Blob& a, const Blob& b) const {
+    return a.view().data() != b.view().data() && text_of(a.view()) < text_of(b.view());
+  }
+};
+
 Peak peak_of(const std::vector<const PreparedEntry*>& entries, double overlap_s) {
   std::multimap<double, std::pair<const PreparedEntry*, int64_t>> changes;
-  std::map<const SimulatedDevice*, std::string> model_ids;
   const std::map<std::string, Pace> paces = paces_of(entries);
   for (const PreparedEntry* prepared : entries) {
     const StreamEntry& entry = prepared->entry;
     changes.emplace(entry.start_s, std::pair(prepared, entry.count));
     changes.emplace(earliest_end_s(*prepared, paces.at(prepared->point.strong_id)) + overlap_s,
                     std::pair(prepared, -int64_t{entry.count}));
-    if (std::string& id = model_ids[prepared->device.get()]; id.empty()) id = prepared->device->model.id();
   }
-  std::map<std::string, int64_t> streams_of_model;
+  std::map<Blob, int64_t, ByContent> streams_of_model;
   Peak open;
   Peak peak;
   for (const auto& [time, change] : changes) {
@@ -77,7 +82,7 @@ Peak peak_of(const std::vector<const PreparedEntry*>& entries, double overlap_s)
     const uint32_t substreams = prepared->entry.substreams.value_or(1);
     const int64_t streams = change.second * (substreams > 1 ? 1 + substreams : 1);
     const uint64_t bytes = prepared->device->model.bytes().size();
-    int64_t& sharing = streams_of_model[model_ids.at(prepared->device.get())];
+    int64_t& sharing = streams_of_model[prepared->device->model.bytes()];
     if (sharing == 0) open.model_bytes += bytes;
     sharing += streams;
     if (sharing == 0) open.model_bytes -= bytes;

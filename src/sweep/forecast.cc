@@ -1,5 +1,7 @@
 #include "sweep/forecast.h"
 
+#include <sys/utsname.h>
+
 #include <cmath>
 
 #include "base/error.h"
@@ -17,22 +19,31 @@ using splitting::Policy;
 
 // CPU time.
 constexpr double kCountingSeconds = 0.1;
+constexpr double kLeastCountingSeconds = 0.005;
 constexpr double kSplittingSeconds = 10;
 /// Of each core, for all entries together.
 constexpr double kAllSeconds = 30;
 constexpr double kNeverSeconds = 100 * 365 * 86400.0;
 
 constexpr uint64_t kTellingErrors = 10;
+constexpr uint64_t kAmpleErrors = 50;
 /// What trials mostly choose.
 constexpr double kUsualSize = 4;
 
 double cpu_now() { return cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID); }
+
+std::string host_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
+}
 
 Tally count_for(double seconds, const ShotSource& source, const KernelModel& tables) {
   RangeDecoder decoder(source, tables);
   decoder.decode({0, 1});  // It makes its scratch.
   Tally tally;
   for (const double start = cpu_now(); tally.seconds < seconds; tally.seconds = cpu_now() - start) {
+    if (tally.errors >= kAmpleErrors && tally.seconds >= kLeastCountingSeconds) break;
     const ShotRange range{tally.shots, 1 + tally.shots / 2};
     tally.errors += decoder.decode(range).failed.size();
     tally.shots += range.shots;
@@ -41,19 +52,24 @@ Tally count_for(double seconds, const ShotSource& source, const KernelModel& tab
 }
 
 /// Nothing if `budget` is too short to tell.
-std::optional<double> cpu_seconds_for(const PreparedEntry& prepared, double budget) {
+std::optional<double> cpu_seconds_for(const PreparedEntry& prepared, double budget, const ModelCache& cache) {
   const StreamEntry& entry = prepared.entry;
   const auto [max_shots, max_errors] = entry.stop_rules;
   const ShotSource source = shots_of(prepared, {});
   const KernelModel tables(source.device->model);
   const Splitter splitter(source, tables);
   const auto gives_up = [end = cpu_now() + budget] { return cpu_now() > end; };
+  // A larger budget may tell more, and another machine takes another time.
+  const std::string key = fmt::format("{} {} {}", prepared.point.strong_id, std::ceil(budget), host_name());
   if (entry.estimator == Estimator::kSplitting) {
-    splitter.run({0}, gives_up);  // It finds the heats too.
-    const std::optional<SplitOutcome> run = splitter.run({1}, gives_up);
+    const std::optional<double> run_seconds = cache.remembered("run seconds " + key, [&] {
+      splitter.run({0}, gives_up);  // It finds the heats too.
+      const std::optional<SplitOutcome> run = splitter.run({1}, gives_up);
+      return run ? std::optional(run->seconds) : std::nullopt;
+    });
     const double runs =
         std::max<double>(Policy::kLeastRuns, Policy::kWantedVariance / std::pow(entry.max_relative_error, 2));
-    return run ? std::optional(run->seconds * (Policy::kTrials + kUsualSize * runs)) : std::nullopt;
+    return run_seconds ? std::optional(*run_seconds * (Policy::kTrials + kUsualSize * runs)) : std::nullopt;
   }
   const Tally tally = count_for(std::min(kCountingSeconds, budget), source, tables);
   const auto shots = static_cast<double>(tally.shots);
@@ -62,10 +78,13 @@ std::optional<double> cpu_seconds_for(const PreparedEntry& prepared, double budg
   double per_shot = static_cast<double>(tally.errors) / shots;
   if (tally.errors < kTellingErrors && by_shots > kSplittingSeconds) {
     try {
-      const auto run = entry.postselection.empty() ? splitter.run({0}, gives_up) : std::nullopt;
-      const std::optional<double> split = run ? run->per_shot : splitter.rough_chance();
+      const std::optional<double> split = cache.remembered("chance " + key, [&] {
+        const auto run = entry.postselection.empty() ? splitter.run({0}, gives_up) : std::nullopt;
+        if (run) return std::optional(run->per_shot);
+        return tally.errors == 0 ? splitter.rough_chance() : std::nullopt;
+      });
       if (!split && tally.errors == 0) return max_shots ? std::optional(by_shots) : std::nullopt;
-      if (run || tally.errors == 0) per_shot = split.value();
+      per_shot = split.value_or(per_shot);
     } catch (const Error&) {
       return by_shots;  // No shots fail.
     }
@@ -85,7 +104,8 @@ std::string name_of(const SweepPoint& point) {
 
 }  // namespace
 
-std::string forecast(const std::vector<PreparedEntry>& entries, std::optional<double> seconds) {
+std::string forecast(const std::vector<PreparedEntry>& entries, std::optional<double> seconds,
+                     const ModelCache& cache) {
   std::vector<const PreparedEntry*> with_rules;
   for (const PreparedEntry& each : entries) {
     const StreamEntry& entry = each.entry;
@@ -99,7 +119,7 @@ std::string forecast(const std::vector<PreparedEntry>& entries, std::optional<do
   std::vector<std::string> causes(times.size());
   parallel_for(times.size(), cores, [&](size_t i) {
     try {
-      times[i] = cpu_seconds_for(*with_rules[i], budget);
+      times[i] = cpu_seconds_for(*with_rules[i], budget, cache);
     } catch (const Error& error) {
       times[i] = INFINITY;
       causes[i] = fmt::format(": {}", error.what());

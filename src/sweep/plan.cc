@@ -116,6 +116,25 @@ std::shared_ptr<const SimulatedDevice> with_windows(std::shared_ptr<const Simula
   return std::make_shared<const SimulatedDevice>(std::move(changed));
 }
 
+/// A device with an entry's windows. Its ids take a pass over the whole model.
+struct Windowed {
+  static Windowed of(const std::shared_ptr<const SimulatedDevice>& given, const StreamEntry& entry) {
+    Windowed made{with_windows(given, entry.windows)};
+    const Model& model = made.device->model;
+    made.model_id = model.id_without_rivals();
+    if (model.version() == kRevisedVersion)
+      made.unrevised_id = given->model.former()->with_windowing(model.windowing()).id_without_rivals();
+    if (std::holds_alternative<StimFile>(entry.source))
+      made.names = all_names_of(*made.device, made.model_id);
+    return made;
+  }
+
+  std::shared_ptr<const SimulatedDevice> device;
+  std::string model_id;
+  std::string unrevised_id;  ///< For the rules that its revision doesn't change, whose points go on.
+  std::vector<DeviceName> names;
+};
+
 /// Unchecked rounds make another point. Throws `Error` if the results have it with those rounds trusted, as
 /// 0.4.0 did, since all its shots would be drawn again.
 void refuse_to_recount(const std::set<std::string>& known, const StreamEntry& entry, SweepPoint point) {
@@ -140,29 +159,24 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   for (const StreamEntry& entry : workload.entries) sources.push_back(entry.source);
   const std::vector<std::shared_ptr<const SimulatedDevice>> devices = cache.load_all(sources, on_progress);
 
-  struct Windowed {
-    std::shared_ptr<const SimulatedDevice> device;
-    std::string model_id;
-    std::string unrevised_id;  ///< For the rules that its revision doesn't change, whose points go on.
-    std::vector<DeviceName> names;
-  };
   std::map<std::pair<const SimulatedDevice*, WindowChoice>, Windowed> distinct;
+  std::vector<std::pair<size_t, Windowed*>> first_uses;
+  for (size_t i = 0; i < devices.size(); ++i) {
+    if (const auto [at, is_new] = distinct.try_emplace({devices[i].get(), workload.entries[i].windows});
+        is_new)
+      first_uses.emplace_back(i, &at->second);
+  }
+  parallel_for(first_uses.size(), usable_cores(), [&](size_t use) {
+    const auto [i, windowed] = first_uses[use];
+    *windowed = Windowed::of(devices[i], workload.entries[i]);
+  });
   std::vector<PreparedEntry> prepared;
   Doubts about_models;
   Doubts about_lengths;
   Doubts about_windows;
   for (size_t i = 0; i < devices.size(); ++i) {
     StreamEntry entry = workload.entries[i];
-    auto& [device, id, unrevised_id, names] = distinct[{devices[i].get(), entry.windows}];
-    if (!device) {
-      device = with_windows(devices[i], entry.windows);
-      id = device->model.id_without_rivals();
-      if (device->model.version() == kRevisedVersion) {
-        const Model& unrevised = *devices[i]->model.former();
-        unrevised_id = unrevised.with_windowing(device->model.windowing()).id_without_rivals();
-      }
-      if (std::holds_alternative<StimFile>(entry.source)) names = all_names_of(*device, id);
-    }
+    const auto& [device, id, unrevised_id, names] = distinct.at({devices[i].get(), entry.windows});
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
     check_model(entry, model, length);

@@ -173,7 +173,7 @@ void check_sweep(const SweepOptions& options,
   const bool has_cluster = !options.cluster_file.empty();
   const EntriesByPath paths = choose_paths(prepare(workload, cache, has_cluster), has_cluster);
   check_cluster_limits(paths.logged, workload.seconds, options.cluster_file);
-  const std::string times = forecast(paths.unlogged, workload.seconds);
+  const std::string times = forecast(paths.unlogged, workload.seconds, cache);
   StatusLine().say(times + describe_needs(paths.logged) + "The workload can run, and its models are ready.");
 }
 

@@ -179,6 +179,18 @@ def test_what_cant_be_split_is_refused(keys: dict[str, object], complaint: str, 
     assert complaint in result.stderr
 
 
+def test_a_second_check_splits_nothing_again(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    sweep = Sweep(tmp_path, {**QUIET, **SPLIT})
+    said = seamgrid("sweep", sweep.workload, "--check").stderr
+    (figure,) = tmp_path.glob("seamgrid/models/*.figure")
+    inode = figure.stat().st_ino
+    assert seamgrid("sweep", sweep.workload, "--check").stderr.splitlines()[-3:] == said.splitlines()[-3:]
+    assert figure.stat().st_ino == inode
+    figure.write_bytes(b"\xc1 damaged")
+    assert " s  basis=Z" in seamgrid("sweep", sweep.workload, "--check").stderr
+
+
 def test_check_gives_times_and_names_a_point_that_would_never_end(tmp_path: Path) -> None:
     (tmp_path / "quiet.dem").write_text(repetition_code(15, 1e-4))
     (tmp_path / "noisy.dem").write_text(repetition_code(3, 0.1))

@@ -76,7 +76,7 @@ void trim(const Path& directory) {
   std::error_code gone;
   for (const fs::directory_entry& file : fs::directory_iterator(directory, gone)) {
     const uintmax_t size = file.file_size(gone);
-    if (!gone && file.path().extension() == ".device")
+    if (const Path kind = file.path().extension(); !gone && (kind == ".device" || kind == ".figure"))
       files.emplace_back(file.last_write_time(gone), size, file);
   }
   std::ranges::sort(files, std::greater());
@@ -267,6 +267,24 @@ std::vector<std::shared_ptr<const SimulatedDevice>> ModelCache::load_all(
     if (on_progress) on_progress(done);
   });
   return devices;
+}
+
+std::optional<double> ModelCache::remembered(std::string_view key,
+                                             const std::function<std::optional<double>()>& measure) const {
+  if (directory_.empty()) return measure();
+  const Path file = directory_ / (content_id(bytes_of(key)) + ".figure");
+  try {
+    return unpack<std::optional<double>>(read_file(file));
+  } catch (const std::runtime_error& error) {
+    log_debug("the cache lacks a figure: {}", error.what());
+  }
+  const std::optional<double> figure = measure();
+  try {
+    replace_file(file, pack(figure));
+  } catch (const std::runtime_error& error) {
+    log_debug("a figure isn't cached: {}", error.what());
+  }
+  return figure;
 }
 
 std::shared_ptr<const SimulatedDevice> ModelCache::from_file(const StimFile& file) {

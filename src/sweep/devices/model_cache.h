@@ -30,6 +30,11 @@ class ModelCache {
   std::vector<std::shared_ptr<const SimulatedDevice>> load_all(
       const std::vector<ModelSource>& sources, const std::function<void(size_t)>& on_progress = {});
 
+  /// What `measure` gave when it was last called under this key, in any process. It is called if that isn't
+  /// known.
+  std::optional<double> remembered(std::string_view key,
+                                   const std::function<std::optional<double>()>& measure) const;
+
   /// The version of Stim that made the models, or "" if none needed it.
   const std::string& stim_version() const { return stim_version_; }
 
