@@ -1,4 +1,4 @@
-"""docs/rule-ensemble.md as plain code, which shares nothing with the program."""
+"""docs/internals/ensemble.md as plain code, which shares nothing with the program."""
 
 import heapq
 import math

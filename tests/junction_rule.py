@@ -1,4 +1,4 @@
-"""The section "A junction" of docs/rule.md as plain code."""
+"""docs/internals/junction.md as plain code."""
 
 import math
 from collections import defaultdict

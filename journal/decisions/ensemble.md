@@ -1,6 +1,6 @@
 # The rule `ensemble`
 
-[docs/rule-ensemble.md](../../docs/rule-ensemble.md) defines it, and [docs/accuracy.md](../../docs/accuracy.md) has its errors. cPM is correlated PyMatching.
+[docs/internals/ensemble.md](../../docs/internals/ensemble.md) defines it, and [docs/accuracy.md](../../docs/accuracy.md) has its errors. cPM is correlated PyMatching.
 
 ## The problem
 
