@@ -42,6 +42,7 @@ def _parser() -> argparse.ArgumentParser:
         verb.add_argument("--scale", type=float, default=1)
     soaking = verbs.add_parser("soak", help="see that memory, disk and descriptors stay level")
     soaking.add_argument("--minutes", type=float, default=30)
+    soaking.add_argument("--job", action="store_true", help="run one job throughout, with faults")
     restoring = verbs.add_parser("restores", help="copy, restore and wipe directories, at random")
     restoring.add_argument("--seeds", type=int, nargs=2, default=(1, 200), metavar=("FIRST", "LAST"))
     restoring.add_argument("--jobs", type=int, default=8, help="how many clusters run at once")
@@ -90,10 +91,11 @@ def main() -> None:
     if "out" in args and args.out.exists():
         sys.exit(f"{args.out} exists; give a new directory")
     if args.verb == "soak":
+        from faults.night import night
         from faults.soak import soak  # It alone needs sinter, which a machine that watches may lack.
 
         args.out.mkdir(parents=True)
-        broken = soak(args.out.resolve(), args.minutes)
+        broken = (night if args.job else soak)(args.out.resolve(), args.minutes)
     elif args.verb == "restores":
         seeds = range(args.seeds[0], args.seeds[1] + 1)
         broken = play_schedules(

@@ -12,14 +12,13 @@ import urllib.request
 from pathlib import Path
 
 from harness import Cluster, children
+from jobs import generators_of
 from sweeping import SMALL, Sweep
 
 Sample = dict[str, float]
 
 _MIB = 2**20
 _VISIT_SECONDS = 10
-#: A figure is level if its median in the last quarter is within this factor of the second quarter's.
-_LEVEL = 1.25
 
 
 def _visit(directory: Path, cluster: Cluster, number: int) -> None:
@@ -53,26 +52,29 @@ def _etcd_figures(host: str, port: int) -> Sample:
         "etcd_database_mib": float(metrics["etcd_mvcc_db_total_size_in_bytes"]) / _MIB,
         "etcd_history": next(revisions) - next(revisions),
         "etcd_keys": float(metrics["etcd_debugging_mvcc_keys_total"]),
+        "etcd_heap_mib": float(metrics["go_memstats_heap_alloc_bytes"]) / _MIB,
     }
 
 
-def _sample(cluster: Cluster) -> Sample:
-    """Of the first node."""
-    node, member = cluster.node(0), tomllib.loads(cluster.file.read_text())["nodes"][0]
+def sample_node(cluster: Cluster, index: int = 0) -> Sample:
+    node, member = cluster.node(index), tomllib.loads(cluster.file.read_text())["nodes"][index]
     host, port = member["address"].split(":")
     data, units = Path(node["data_dir"]), node["unit_pids"]
     family = [node["pid"], *children(node["pid"])]
-    etcd = set(family[1:]) - set(units)
+    generators = generators_of(node["pid"])
+    etcd = set(family[1:]) - {*units, *generators}
     shared = [file.stat() for file in Path(f"/proc/{node['pid']}/fd").iterdir() if _is_memory(file)]
     return {
         "node_memory_mib": _private_mib(node["pid"]),
         "unit_memory_mib": sum(map(_private_mib, units)),
+        "generator_memory_mib": sum(map(_private_mib, generators)),
         "etcd_memory_mib": sum(map(_private_mib, etcd)),
         "shared_memory_mib": sum(file.st_blocks for file in shared) * 512 / _MIB,
         "unit_mappings": sum(Path(f"/proc/{pid}/maps").read_text().count("\n") for pid in units),
         "descriptors": sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in family),
         "journal_mib": _disk_mib(data / "journal"),
         "control_mib": _disk_mib(data / "control"),
+        "jobs_mib": _disk_mib(data / "jobs"),
         "model_files": len(os.listdir(data / "models")),
         **_etcd_figures(host, int(port) + 2),
     }
@@ -82,15 +84,16 @@ def _is_memory(descriptor: Path) -> bool:
     return os.readlink(descriptor).startswith("/memfd:")
 
 
-def _report(samples: list[Sample]) -> list[str]:
-    """Prints each figure's median in each quarter of the run, and returns those that grew."""
+def report(samples: list[Sample], *, parts: int, factor: float) -> list[str]:
+    """Prints each figure's median in each part of the run. Returns those that grew from the second part to
+    the last, by more than `factor`."""
     grew = []
     for name in samples[0]:
-        quarters = (samples[len(samples) * k // 4 : len(samples) * (k + 1) // 4] for k in range(4))
-        medians = [statistics.median(sample[name] for sample in quarter) for quarter in quarters]
-        print(f"{name:20}", *(f"{median:9.1f}" for median in medians))
-        if medians[3] > _LEVEL * medians[1] + 1:
-            grew.append(f"{name} grew from {medians[1]:.1f} to {medians[3]:.1f}")
+        cuts = (samples[len(samples) * k // parts : len(samples) * (k + 1) // parts] for k in range(parts))
+        medians = [statistics.median(sample[name] for sample in cut) for cut in cuts]
+        print(f"{name:24}", *(f"{median:9.1f}" for median in medians))
+        if medians[-1] > factor * medians[1] + 1:
+            grew.append(f"{name} grew from {medians[1]:.1f} to {medians[-1]:.1f}")
     return grew
 
 
@@ -110,7 +113,7 @@ def soak(directory: Path, minutes: float) -> list[str]:
                     _visit(directory / "visit", cluster, visits)
                     visits += 1
                     try:
-                        samples.append(_sample(cluster))
+                        samples.append(sample_node(cluster))
                     except FileNotFoundError:
                         continue  # A file went while it was being measured.
                     print(json.dumps(samples[-1]), file=log)
@@ -119,4 +122,4 @@ def soak(directory: Path, minutes: float) -> list[str]:
     finally:
         cluster.destroy()
     print(f"{visits} sweeps came and went beside one of {resident.report()['delivered']} rounds")
-    return _report(samples)
+    return report(samples, parts=4, factor=1.25)
