@@ -24,6 +24,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The client's loop](decisions/client.md)
 - [The control plane](decisions/control-plane.md)
 - [Dead checks: bundles of parallel edges, found in each window](decisions/dead-checks.md)
+- [Dealing a job's stripes](decisions/dealt-stripes.md)
 - [Delivery and failover](decisions/delivery.md)
 - [A device keeps one copy of its state](decisions/device-state.md)
 - [A device's measurements](decisions/device.md)

@@ -5,6 +5,8 @@
 
 [The design](../../docs/internals/striped-jobs.md) gives each substream its own generator, and joins only findings, of about 50 bytes a segment.
 
+Stripes went in turn at first, as below. [They are now dealt](dealt-stripes.md), which replaced the asks and the reading again.
+
 ## Choices
 
 | Question | Options | Chosen, and why |

@@ -4,6 +4,7 @@
 
 #include "job/files/job_files.h"
 #include "job/lead/policy.h"
+#include "job/stripes/stripe_layout.h"
 #include "sweep/leases/range_lease.h"
 #include "sweep/results/report.h"
 #include "sweep/unlogged.h"
@@ -61,7 +62,7 @@ void add_substream(const StreamFigures& substream, StreamFigures& head) {
                   .bytes = offers.bytes,
                   .defects = offers.defects,
                   .making_cpu_seconds = offers.making_cpu_seconds};
-  // A refusal of a lead-in counts in two substreams.
+  // A refusal of a lead-in counts in two stripes, and a stripe may be sent again.
   head.offers.refused = std::min(head.offers.refused, head.offers.due);
   head.refused_after_moves =
       std::min(head.refused_after_moves + substream.refused_after_moves, head.offers.refused);
@@ -144,7 +145,11 @@ void report_moves(const PlannedRun& run, const std::vector<StreamFigures>& strea
                                    {"moves", stream.moves},
                                    {"lag_outside_moves_ms", quantiles(stream.lag)}});
     const std::optional<Striping>& striping = run.streams[i].plan.striping;
-    for (uint32_t j = 0; striping && j < striping->substreams; ++j)
+    if (!striping) continue;
+    report["by_stream"][i]["stripes"] =
+        StripeLayout{*striping, stream.checker.deliveries.delivered}.stripes();
+    report["by_stream"][i]["stripes_sent_again"] = stream.stripes_sent_again;
+    for (uint32_t j = 0; j < striping->substreams; ++j)
       report["by_stream"][i]["substream_generators"].push_back(
           streams[run.places[i].first_substream + j].generators);
   }

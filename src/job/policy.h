@@ -39,16 +39,18 @@ struct JobPolicy : LeasePolicy {
 
   // Striped streams. journal/decisions/striped-jobs.md.
 
-  /// A node should have so many times the cores that one substream needs, so that a survivor can carry two.
-  static constexpr double kRoomForASubstream = 2.3;
+  /// Its machines should have so many times the units that it needs, since each stripe comes in a burst.
+  static constexpr double kRoomForAStripedStream = 2.3;
+  /// It gets substreams on so many times those machines, if there are any, so that slow ones can be left out.
+  static constexpr double kChoiceOfMachines = 2;
   /// Lead-ins are sent and decoded twice.
-  static constexpr double kWorkOfStriping = 1.16;
+  static constexpr double kWorkOfStriping = 1.25;
   /// Just under the time between two looks at a stream, so that each has a word.
   static constexpr Duration kJoinerSpeaksEvery = Ms(40);
-  /// The substreams keep all that is after the head's cursor.
+  /// A new joiner orders all again that is after the head's cursor. A substream's cursor is saved as often.
   static constexpr Duration kJoinerConfirmsEvery = Ms(1000);
   static constexpr uint64_t kJoinerConfirmsEveryDefects = 8 << 20;
-  /// A joiner that has been replaced finds that out well within this.
+  /// See `JoinersWords::is_stuck`. A joiner that has been replaced finds that out well within this.
   static constexpr Duration kLongestOutdatedJoiner = Ms(30'000);
   /// By each generator whose node has a head that is done, until the run ends.
   static constexpr Duration kTellJoinEndEvery = Ms(500);

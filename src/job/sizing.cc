@@ -30,9 +30,9 @@ double batches_per_s(const PreparedEntry& prepared) {
 }
 
 struct Needs {
-  double cores = 0;        ///< With the work of striping, and the wake-ups.
-  double bytes_per_s = 0;  ///< Of one copy.
-  uint32_t most_substreams = 1;
+  double cores = 0;          ///< With the work of striping, and the wake-ups.
+  double bytes_per_s = 0;    ///< Of one copy.
+  size_t of_one_stream = 1;  ///< The most machines that any needs.
 };
 
 Needs needs_of(const std::vector<PreparedEntry>& logged, size_t replicas, double cores_of_machine) {
@@ -49,7 +49,11 @@ Needs needs_of(const std::vector<PreparedEntry>& logged, size_t replicas, double
     needs.bytes_per_s +=
         repeats * (0.75 * clocked_defects_per_s({prepared}) +
                    0.5 * prepared.entry.count * *prepared.entry.rate + 100 * batches_per_s(prepared));
-    if (!prepared.entry.substreams) needs.most_substreams = std::max(needs.most_substreams, substreams);
+    if (substreams == 1 || prepared.entry.substreams) continue;
+    const double machines =
+        JobPolicy::kRoomForAStripedStream * cores / prepared.entry.count / (cores_of_machine - 1);
+    needs.of_one_stream = std::max(
+        needs.of_one_stream, static_cast<size_t>(std::ceil(std::min<double>(machines, kMostSubstreams))));
   }
   needs.cores += double(replicas) * kCoresWhileAwake * std::min(batches / kBatchesWhileAwake, 1.0);
   return needs;
@@ -74,7 +78,7 @@ size_t machines_for(const std::vector<PreparedEntry>& logged, size_t replicas, d
   if (cores_for(logged, replicas) < 1) return 0;
   const Needs needs = needs_of(logged, replicas, cores_of_machine);
   const double working = std::min(std::ceil(needs.cores / (JobPolicy::kUsableShare * cores_of_machine)), 1e9);
-  return std::max<size_t>({static_cast<size_t>(working) + 1, needs.most_substreams, kLeastReplicas});
+  return std::max<size_t>({static_cast<size_t>(working) + 1, needs.of_one_stream, kLeastReplicas});
 }
 
 std::string describe_needs(const std::vector<PreparedEntry>& logged) {
@@ -90,7 +94,7 @@ std::string describe_needs(const std::vector<PreparedEntry>& logged) {
       "With {} replicas, each machine writes {:.0f} MB/s to its disk, and its network carries {:.0f} Mbit/s "
       "each way.\n",
       std::ceil(needs.cores), machines, kUsualCores,
-      needs.most_substreams > 1 ? " One stream needs several of them, so submit it as a job." : "", replicas,
+      needs.of_one_stream > 1 ? " One stream needs several of them, so submit it as a job." : "", replicas,
       std::ceil(megabytes), std::ceil(8 * megabytes * double(replicas - 1) / double(replicas)));
 }
 

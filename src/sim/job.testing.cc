@@ -75,8 +75,7 @@ Job::Job(Cluster& cluster, const JobOptions& options)
     stream.checker.drawn = std::make_shared<DrawnNoise>(plan, rounds);
     stream.substream = plan.substream;
     if (plan.is_head())
-      stream.striped =
-          std::make_shared<StripedChecker>(named.name.name, model(), *plan.striping, stream.checker.drawn);
+      stream.striped = std::make_shared<StripedChecker>(named.name.name, stream.checker.drawn);
     if (plan.substream) stream.striped = streams_[head].striped;
   }
   cluster.start_companion = [this](Server& server) {

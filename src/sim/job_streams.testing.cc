@@ -160,8 +160,7 @@ class CheckedConsumer final : public seamgrid::Consumer {
     const Position& at = saved.progress.position;
     require(at >= before_, "{}: its cursor has gone back to round {}", stream_.checker.name(), at.round);
     stream_.checker.on_cursor_saved(at);
-    stream_.substream ? stream_.striped->on_substream_cursor(*stream_.substream, at)
-                      : stream_.striped->on_head_cursor(saved.state.view(), joined_before_);
+    if (!stream_.substream) stream_.striped->on_head_cursor(saved.state.view(), joined_before_);
     if (next_) return;
     next_ = last_batch_ = read_until_ = confirmed_ = at;
     if (!stream_.substream && joined_before_ != 0) world_.count("joiner resumed from its cursor");
@@ -169,9 +168,7 @@ class CheckedConsumer final : public seamgrid::Consumer {
 
   void on_corrections(CorrectionBatch batch) {
     require(next_.has_value(), "{}: corrections came before the cursor", stream_.checker.name());
-    if (stream_.striped) {
-      stream_.striped->on_corrections(stream_.substream.value(), batch);
-    } else {
+    if (!stream_.striped) {
       if (batch.extent.rounds != 0) stream_.note_lag(*next_, batch, world_.now());
       stream_.checker.on_corrections(*next_, batch, chain_);
     }
@@ -213,7 +210,6 @@ HeldStream::Open CheckedAccess::opener(Wanted wanted) {
     std::unique_ptr<CheckedConsumer> consumer;
     std::unique_ptr<CheckedProducer> producer;
   };
-  if (!is_bidding) cluster_.world.count("substream read again");
   const Time deadline = cluster_.world.now() + wanted.timeout;
   return [this, wanted = std::move(wanted), deadline, opening = std::make_shared<Opening>()](
              const auto& on_readable, const auto& on_acknowledged) -> std::optional<seamgrid::Client::Ends> {
@@ -252,15 +248,12 @@ WatchedShare::WatchedShare(Job& job, World& world, NodeId generator, std::shared
           std::move(run), [&job](uint32_t) { return job.device(); }, access, threads),
       job_(job),
       world_(world),
-      access_(access),
       generator_(generator) {}
 
 void WatchedShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
   if (job_.streams()[stream.job_stream].producers != 0)
     world_.count(last_progress ? "job's stream taken over" : "job's stream handed over");
-  access_.is_bidding = true;
   RunShare::bid(stream, last_progress);
-  access_.is_bidding = false;
 }
 
 Share::Look WatchedShare::look() {
@@ -277,6 +270,8 @@ void WatchedShare::on_stripe_mail(NodeId from, const StripeMail& sent) {
   StripeMail mail = sent;
   const JobOptions& options = job_.options();
   plant(options.stripe_bug, mail);
+  if (const auto* const news = std::get_if<SubstreamNews>(&mail.message))
+    job_.streams().at(mail.head).striped->on_news(*news);
   if ((job_.loses_mail && job_.loses_mail(mail)) || world_.chance(options.mail_mishaps))
     return world_.count("stripe mail lost");
   if (world_.chance(options.mail_mishaps)) {

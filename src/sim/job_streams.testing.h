@@ -15,8 +15,6 @@ class CheckedAccess final : public StreamAccess {
   HeldStream::Open opener(Wanted wanted) override;
   bool approach(const StreamRecord& stream, double load) override;
 
-  bool is_bidding = false;  ///< At the word of the generator's `Takeover`.
-
  private:
   Job& job_;
   Cluster& cluster_;
@@ -39,7 +37,6 @@ class WatchedShare final : public RunShare {
  private:
   Job& job_;
   World& world_;
-  CheckedAccess& access_;
   const NodeId generator_;
 };
 

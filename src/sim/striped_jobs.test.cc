@@ -42,6 +42,10 @@ struct Striped {
   void await_rounds(Round rounds) {
     cluster.await(30s, "the joiner's cursor", [&] { return job.streams()[0].striped->joined() >= rounds; });
   }
+  Time await_start() {
+    cluster.await(30s, "the clock", [&] { return job.has_started; });
+    return job.streams()[0].opened_at;
+  }
   NodeId joiner() { return job.streams()[0].generator.value(); }
   /// Returns the stream's row in the report.
   nlohmann::ordered_json finish() {
@@ -53,7 +57,7 @@ struct Striped {
   Job job;
 };
 
-TEST(StripedJob, IsOneStreamInItsReportThoughEachMachineHadAPart) {
+TEST(StripedJob, IsOneStreamInItsReportThoughNoMachineHadAllOfIt) {
   Striped striped(Striped::endless(3));
   const auto row = striped.finish();
   const auto& report = striped.job.report();
@@ -64,7 +68,7 @@ TEST(StripedJob, IsOneStreamInItsReportThoughEachMachineHadAPart) {
   EXPECT_EQ(report.at("refused"), 0);
   EXPECT_EQ(report.at("points").at(0).at("shots"), 1);
   EXPECT_LE(row.at("lag_ms").at("max"), 50);
-  for (size_t i = 1; i <= 5; ++i) EXPECT_LT(striped.job.streams()[i].checker.acknowledged().round, 900);
+  for (size_t i = 1; i <= 5; ++i) EXPECT_LT(striped.job.streams()[i].checker.acknowledged().round, 2000);
 }
 
 /// Stripes have 96 rounds, and the fourth's lead-in starts at round 275 and its own rounds at 290.
@@ -82,20 +86,32 @@ TEST(StripedJob, SealsALastShotThatItsTimeCutsShort) {
   EXPECT_EQ(striped.finish().at("delivered"), 1013);
 }
 
-TEST(StripedJob, DelaysEveryLaterRoundWhileOneSubstreamIsSilent) {
+TEST(StripedJob, DelaysEveryLaterRoundWhileOneSegmentIsMissing) {
   Striped striped(Striped::endless(4));
-  striped.await_rounds(500);
-  striped.job.loses_mail = [](const StripeMail& mail) {
+  const Time until = striped.await_start() + 2500ms;
+  striped.job.loses_mail = [&](const StripeMail& mail) {
     const auto* const news = std::get_if<SubstreamNews>(&mail.message);
-    return news != nullptr && news->substream == 2;
+    const auto is_unlucky = [](const SegmentFindings& each) { return each.extent.first.round == 960; };
+    return news != nullptr && std::ranges::any_of(news->segments, is_unlucky) &&
+           striped.cluster.world.now() < until;
   };
-  striped.cluster.world.run_for(1500ms);
-  striped.job.loses_mail = nullptr;
   const auto row = striped.finish();
   uint64_t late = 0;
   for (const auto& spell : row.at("late")) late += spell.at(2).get<uint64_t>();
-  EXPECT_GE(late, 1000) << "its own are only 300, and its next stripe comes within half a second";
+  EXPECT_GE(late, 1000);
   EXPECT_GE(row.at("lag_ms").at("max"), 1000);
+}
+
+TEST(StripedJob, SendsTheStripesOfASilentSubstreamAgain) {
+  Striped striped(Striped::endless(6));
+  const Time start = striped.await_start();
+  striped.job.loses_mail = [&](const StripeMail& mail) {
+    const auto* const news = std::get_if<SubstreamNews>(&mail.message);
+    return news != nullptr && news->substream == (striped.cluster.world.now() - start) / 1s;
+  };
+  const auto row = striped.finish();
+  EXPECT_LE(row.at("lag_ms").at("max"), 150);
+  EXPECT_GT(row.at("stripes_sent_again"), 0);
 }
 
 TEST(StripedJob, GoesOnWithinASecondOfTheLossOfItsJoinersMachine) {
@@ -133,7 +149,7 @@ TEST(StripedJob, KeepsUpThoughItsJoinerAndAGeneratorNeverReachEachOther) {
   const auto fault = half_cut(striped.cluster, joiner, {(joiner + 1) % 5});
   const double cut_s = to_seconds(striped.cluster.world.now() - striped.job.streams()[0].opened_at);
   const auto row = striped.finish();
-  for (const auto& spell : row.at("late")) EXPECT_LE(spell.at(1), cut_s + 5);
+  for (const auto& spell : row.at("late")) EXPECT_LE(spell.at(1), cut_s + 0.5);
 }
 
 TEST(StripedJob, KeepsOneClockThoughItsMachinesDisagree) {
@@ -148,25 +164,22 @@ TEST(StripedJob, HidesNoLagBehindAJoinerWhoseClockIsLate) {
   Striped striped(Striped::endless(4));
   // So no generator learns the joiner's clock before it starts.
   striped.job.loses_mail = [&](const StripeMail&) {
-    return striped.job.streams()[1].checker.acknowledged().round == 0;
+    return !striped.job.has_started || striped.cluster.world.now() < striped.job.streams()[0].opened_at;
   };
   striped.cluster.await(10s, "a joiner", [&] { return striped.job.streams()[0].generator.has_value(); });
   striped.job.late_clocks[striped.joiner()] = 2s;
   EXPECT_GE(striped.finish().at("lag_ms").at("p50"), 1000);
 }
 
-TEST(StripedJob, ReadsAgainWhatANewJoinerLacks) {
+TEST(StripedJob, OrdersAgainWhatANewJoinerLacks) {
   Striped striped(Striped::in_shots(200));
   striped.await_rounds(1500);
-  // Each substream moves on from what the joiner has had, which then dies with its heirs' spare batons.
-  const uint64_t& readings = striped.cluster.world.counters["substream read again"];
-  for (int turn = 0; turn < 20 && readings == 0; turn++) {
+  for (int turn = 0; turn < 5; turn++) {
     const NodeId joiner = striped.joiner();
     striped.cluster.world.run_for(330ms);
     striped.job.crash_generator(joiner);
   }
-  EXPECT_GT(readings, 0);
-  striped.finish();
+  EXPECT_GT(striped.finish().at("generators").size(), 1);
 }
 
 TEST(StripedJob, GetsThroughAFullQuotaWhileOneSubstreamIsLate) {
@@ -188,7 +201,7 @@ TEST(StripedJob, FindsEachPlantedBug) {
                                      {StripeBug::kRepeatsACorrection, "was next"},
                                      {StripeBug::kFalseObservable, "a tally that isn't"},
                                      {StripeBug::kFalseJunction, "12 wrong rounds"},
-                                     {StripeBug::kTrimsBeforeSaving, "is trimmed to round"}}) {
+                                     {StripeBug::kFalseEdges, "isn't the unstriped"}}) {
     JobOptions options = Striped::in_shots(100);
     options.stripe_bug = bug;
     Striped striped(options);
@@ -259,8 +272,7 @@ TEST(StripedJobStories, KeepEveryPromise) {
   Counters counters;
   for (uint64_t seed = first; seed < first + seeds; seed++) run_story(seed, seeds == 1, counters);
   for (const char* usual : {"job counted", "job's stream taken over", "job's stream handed over",
-                            "joiner resumed from its cursor", "substream read again", "stripe mail lost",
-                            "stripe mail repeated"}) {
+                            "joiner resumed from its cursor", "stripe mail lost", "stripe mail repeated"}) {
     fmt::print("{:>10} {}\n", counters[usual], usual);
     EXPECT_TRUE(seeds == 1 || counters[usual] > 0) << usual;
   }

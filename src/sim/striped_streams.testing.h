@@ -1,6 +1,5 @@
 #pragma once
 
-#include "job/stripes/stripe_layout.h"
 #include "job/stripes/stripe_mail.h"
 #include "sim/checker.testing.h"
 
@@ -15,33 +14,27 @@ enum class StripeBug : uint8_t {
   // In its mail.
   kFalseObservable,
   kFalseJunction,
-  // In the joiner's.
-  kTrimsBeforeSaving,
+  kFalseEdges,
 };
 
 /// Judges a job's striped stream by the same stream unstriped. Each method throws `Violation` for a broken
 /// promise.
 class StripedChecker {
  public:
-  StripedChecker(std::string name, const Model& model, const Striping& striping,
-                 std::shared_ptr<DrawnNoise> whole)
-      : name_(std::move(name)), model_(model), layout_{striping, whole->rounds()}, whole_(std::move(whole)) {}
+  StripedChecker(std::string name, std::shared_ptr<DrawnNoise> whole)
+      : name_(std::move(name)), whole_(std::move(whole)) {}
 
-  /// The segments that count have the unstriped stream's edges.
-  void on_corrections(uint32_t substream, const CorrectionBatch& batch);
+  /// Each segment that is told of has the unstriped stream's edges.
+  void on_news(const SubstreamNews& news);
   /// The head's cursor has the tally of exactly the rounds before its own, and never goes back from one that
   /// was saved `before` its consumer began to open.
   void on_head_cursor(ByteView state, Round before);
-  /// A substream keeps all that the head's saved cursor hasn't passed.
-  void on_substream_cursor(uint32_t substream, const Position& local) const;
 
   /// The furthest that the head's cursor is known to be saved.
   Round joined() const { return joined_; }
 
  private:
   const std::string name_;
-  const Model& model_;
-  const StripeLayout layout_;
   const std::shared_ptr<DrawnNoise> whole_;
   Round joined_ = 0;
 };

@@ -13,7 +13,7 @@ StripeMerger::StripeMerger(const Model& model, const Striping& striping, const P
       parts_(striping.substreams) {}
 
 void StripeMerger::add(const CorrectionBatch& batch) {
-  for (StripePart& part : stripe_parts(model_, striping_, awaited(), batch, from_, PartSize::kLargest))
+  for (StripePart& part : stripe_parts(model_, striping_, awaited(), batch, from_))
     parts_[awaited()].push_back(std::move(part));
 }
 

@@ -7,10 +7,9 @@
 #include "rounds/codec.h"
 
 namespace seamgrid {
-namespace {
 
-/// The edges, the carried edges and the counts of `rounds` of a batch's rounds, from `offset`.
-CorrectionBatch cut(const Model& model, const CorrectionBatch& batch, Round offset, Round rounds) {
+CorrectionBatch cut_corrections(const Model& model, const CorrectionBatch& batch, Round offset,
+                                Round rounds) {
   const Extent& extent = batch.extent;
   if (rounds == extent.rounds) return batch;
   const auto share = [&](uint64_t count) {
@@ -43,10 +42,8 @@ CorrectionBatch cut(const Model& model, const CorrectionBatch& batch, Round offs
   return part;
 }
 
-}  // namespace
-
 std::vector<StripePart> stripe_parts(const Model& model, const Striping& striping, uint32_t substream,
-                                     const CorrectionBatch& batch, Round from, PartSize size) {
+                                     const CorrectionBatch& batch, Round from) {
   const Extent& extent = batch.extent;
   struct Run {
     StripePart part;
@@ -65,8 +62,7 @@ std::vector<StripePart> stripe_parts(const Model& model, const Striping& stripin
     if (first < std::max(from, striping.begin(stripe)) || depends_until <= striping.own_begin(stripe))
       continue;
     const bool is_stub = first >= striping.begin(stripe + 1);
-    if (size == PartSize::kOneSegment || runs.empty() || runs.back().part.stripe != stripe ||
-        runs.back().part.is_stub != is_stub) {
+    if (runs.empty() || runs.back().part.stripe != stripe || runs.back().part.is_stub != is_stub) {
       const bool is_declared = striping.cuts_shots() && extent.shot_length != kEndless;
       const Round length =
           extent.shot_length + (is_declared ? striping.shift(stripe) - striping.start.round : 0);
@@ -80,7 +76,7 @@ std::vector<StripePart> stripe_parts(const Model& model, const Striping& stripin
 
   std::vector<StripePart> parts;
   for (auto& [part, offset] : runs) {
-    CorrectionBatch whole = cut(model, batch, offset, part.batch.extent.rounds);
+    CorrectionBatch whole = cut_corrections(model, batch, offset, part.batch.extent.rounds);
     whole.extent = part.batch.extent;
     whole.depends_until = part.batch.depends_until;
     parts.push_back({part.stripe, part.is_stub, std::move(whole)});

@@ -13,16 +13,14 @@ struct StripePart {
   CorrectionBatch batch;
 };
 
-enum class PartSize : uint8_t {
-  kLargest,
-  /// These parts are the same whoever decodes them, which batches are not.
-  kOneSegment,
-};
+/// The edges, the carried edges and the counts of `rounds` of a batch's rounds, from `offset`. Its extent is
+/// the caller's to set. Throws `Error` if the batch is malformed.
+CorrectionBatch cut_corrections(const Model& model, const CorrectionBatch& batch, Round offset, Round rounds);
 
 /// What a batch of a substream says of the whole stream, from round `from` on, which starts a segment. That
 /// leaves out pads, repeats, and a stripe that was sealed without own rounds. Throws `Error` if it must cut a
 /// batch that is malformed.
 std::vector<StripePart> stripe_parts(const Model& model, const Striping& striping, uint32_t substream,
-                                     const CorrectionBatch& batch, Round from, PartSize size);
+                                     const CorrectionBatch& batch, Round from);
 
 }  // namespace seamgrid

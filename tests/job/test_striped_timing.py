@@ -17,6 +17,7 @@ def test_they_change_no_count_of_a_striped_stream(cluster: Cluster, tmp_path: Pa
         {**endless, "low_latency": True},
         {**endless, "core": 7, "buffer": 1},
         {**endless, "core": 2, "buffer": 9},
+        {**endless, "rate": 10**6, "stop_s": 0.05},  # So fast that its substreams rehearse.
         {**NOISY, "core": 0, "rate": 5000, "stop_s": 1.5},
     ]
 

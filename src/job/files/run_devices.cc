@@ -36,7 +36,8 @@ std::vector<Group> groups_of(const std::set<uint32_t>& wanted, const JobPlan& pl
 void check_entry(const JobPlan& plan, size_t index, const std::shared_ptr<const SimulatedDevice>& device) {
   const JobPlan::Entry& entry = plan.entries[index];
   if (const auto& striping = entry.striping;
-      striping && *striping != Striping::of(device->model, entry.shot_length, striping->substreams))
+      striping &&
+      *striping != Striping::of(device->model, entry.shot_length, striping->substreams, {}, striping->width))
     throw Error("the job's plan has stripes that don't suit their model");
   if (entry.unlogged) {
     if (needs_log({entry.entry, device, entry.shot_length}))

@@ -10,9 +10,9 @@
 namespace seamgrid {
 
 /// One generator's spell with a job's stream: it takes both ends, and goes on from the cursor until the
-/// stream is done or another generator has it. `JobStream` runs one that has rounds, and `Joiner` the head of
-/// a striped one. One thread at a time calls these methods. Destroying it waits for its tasks that are
-/// running, a bid among them.
+/// stream is done or another generator has it. `JobStream` runs a whole one, `Joiner` the head of
+/// a striped one, and `StripeWorker` a substream. One thread at a time calls these methods. Destroying it
+/// waits for its tasks that are running, a bid among them.
 class HeldStream {
  public:
   /// As a `Bid::Attempt`.
@@ -37,7 +37,7 @@ class HeldStream {
   virtual Time rests_until(Time now, Duration longest_rest) const = 0;
   /// For any thread. A head gets its substreams' news, and a substream the rest. Returns whether it needs a
   /// `tick` at once.
-  virtual bool on_stripe_message(NodeId from, StripeMail::Message message) = 0;
+  virtual bool on_stripe_message(NodeId /*from*/, StripeMail::Message /*message*/) { return false; }
   /// Lets go of the stream, as if this process had died.
   virtual void drop() = 0;
   /// These two are as in `Share`.
@@ -66,8 +66,6 @@ class HeldStream {
   bool is_lost() const { return is_lost_; }
   /// The `ShotLacksRoom` for which it let go, or "".
   const std::string& lack_of_room() const { return lack_of_room_; }
-  /// Whether this generator should bid for it again at once, to read from an earlier round.
-  bool reads_again() const { return reads_again_; }
 
  protected:
   enum class Stage : uint8_t {
@@ -75,7 +73,6 @@ class HeldStream {
     kOpened,
     kRunning,
     kStopped,
-    kAwaitingJoiner,  ///< A substream has failed, and goes on saying so until its head is done.
     kSavingLast,
     kOver,
   };
@@ -107,7 +104,6 @@ class HeldStream {
   std::optional<Leeway> leeway_;
   std::optional<Blob> own_baton_;
   bool is_lost_ = false;
-  bool reads_again_ = false;
 
  private:
   std::optional<Blob> baton_;

@@ -5,7 +5,6 @@
 #include "job/policy.h"
 #include "job/streams/error_pacing.h"
 #include "job/streams/resumption.h"
-#include "job/stripes/whole_ends.h"
 
 namespace seamgrid {
 namespace {
@@ -16,13 +15,11 @@ constexpr Round kKeptRounds = 1 << 18;
 }  // namespace
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps, CoreBudget* budget,
-                     SendStripeMessage send)
+                     Origin origin, Open open, RunWorkers& workers, GapThreads* gaps, CoreBudget* budget)
     : HeldStream(std::move(name), std::move(plan), origin),
       checkers_point_(std::move(checkers_point)),
       gap_room_(gaps != nullptr ? &gaps->room : nullptr),
       workers_(workers.of(plan_.entry)),
-      outbox_(plan_.substream ? std::make_unique<Outbox>(*plan_.substream, std::move(send)) : nullptr),
       runner_(
           plan_, workers.of(plan_.entry),
           {budget, gaps != nullptr ? &gaps->workers : nullptr, gaps != nullptr ? &gaps->budget : nullptr}),
@@ -32,22 +29,13 @@ std::optional<Client::Ends> JobStream::attempt_bid(const Open& open) {
   // The checker would otherwise build this on the thread that ticks all streams.
   if (plan_.entry.gaps)
     checkers_point_->gap_graph.kept(plan_.device->model, plan_.entry.rule, plan_.shot_length, gap_room_);
-  const auto on_acknowledged = [this](Round end) {
-    runner_.on_acknowledged(outbox_ ? whole_end(*plan_.striping, *plan_.substream, end) : end);
-  };
-  return open([this] { runner_.on_readable(); }, on_acknowledged);
-}
-
-bool JobStream::on_stripe_message(NodeId from, StripeMail::Message message) {
-  const auto* const word = std::get_if<JoinerWord>(&message);
-  word != nullptr ? outbox_->on_word(from, *word) : outbox_->on_end();
-  return outbox_->verdict() != Outbox::Verdict::kGoOn;
+  return open([this] { runner_.on_readable(); }, [this](Round end) { runner_.on_acknowledged(end); });
 }
 
 void JobStream::start(Time now, const RunClock& clock) {
   runner_.set_clock({.name = name_,
                      .run_start = clock.start,
-                     .kept_rounds = kKeptRounds * (outbox_ ? plan_.striping->substreams : 1),
+                     .kept_rounds = kKeptRounds,
                      .stagger = clock.stagger,
                      .gap_room = gap_room_,
                      .point = checkers_point_},
@@ -73,30 +61,22 @@ void JobStream::start(Time now, const RunClock& clock) {
   set_pace(now);
   runner_.start(failure.empty() ? std::move(ends.producer) : nullptr, std::move(ends.consumer));
   stage_ = Stage::kRunning;
-  if (!failure.empty()) fail(failure);
+  if (!failure.empty()) finish(failure);
 }
 
 StreamFigures JobStream::resume(const RunClock& clock, Time now) {
-  const std::optional<StripeLayout> layout = outbox_ ? std::optional(open_substream(clock)) : std::nullopt;
   const Cursor saved = bid_.ends().consumer->saved();
   const std::optional<Extent>& last = bid_.ends().last;
   const Position end = last ? last->end() : Position();
   StreamFigures figures;
-  Deliveries& counted = figures.checker.deliveries;
   try {
     figures = figures_in(saved);
-    if (!layout) check_cursor(plan_, saved.position, figures, end);  // A substream's goes by its head's.
-    take_baton(figures, layout ? Position{UINT64_MAX} : end);
+    check_cursor(plan_, saved.position, figures, end);
+    take_baton(figures, end);
     if (last) check_end(plan_, *last, clock, now);
   } catch (const Error& error) {
     figures.failure = error.what();
-    counted.position = saved.position;
-  }
-  if (layout) {
-    std::optional<Round> passed;
-    if (!vacant_since_) passed = layout->next_round_of(*plan_.substream, counted.position.round);
-    counted.delivered = outbox_->start(*layout, saved.position.round, passed, end.round);
-    counted.position = plan_.position_of(counted.delivered);
+    figures.checker.deliveries.position = saved.position;
   }
   try {
     runner_.resume(figures.checker, last.value_or(Extent{.shot_length = plan_.shot_length}));
@@ -104,17 +84,6 @@ StreamFigures JobStream::resume(const RunClock& clock, Time now) {
     figures.failure = error.what();
   }
   return figures;
-}
-
-StripeLayout JobStream::open_substream(const RunClock& clock) {
-  const StripeLayout layout{*plan_.striping, BatchSchedule(plan_, clock.start, clock.stop).planned_end()};
-  bid_.ends() =
-      whole_ends(std::move(bid_.ends()), layout, *plan_.substream, [this] { return outbox_->needed_from(); });
-  runner_.reader().pass_findings_to([this](const Findings& findings, bool has_more) {
-    checker().skip_to(outbox_->add(findings));
-    if (!has_more) outbox_->flush();
-  });
-  return layout;
 }
 
 bool JobStream::may_judge(const CorrectionBatch& batch) {
@@ -132,7 +101,6 @@ void JobStream::step(Time now) {
   if (is_saved) all_saved_at_ = now;
   if (stage_ == Stage::kSavingLast) return is_saved ? drop() : void();
   runner_.look(now);
-  if (outbox_ && !heed_joiner(is_saved)) return;
   if (std::string trouble = check_feeding(); !trouble.empty()) return give_up(std::move(trouble));
   const Offers& offers = runner_.offers();
   if (!plan_.entry.rate && clock_->keep_time(now, offers.acknowledged, runner_.deliveries().position.round,
@@ -143,7 +111,7 @@ void JobStream::step(Time now) {
   try {
     runner_.check_reading();
   } catch (const Error& error) {  // The cluster's word. Any other exception is this machine's own trouble.
-    return fail(error.what());
+    return finish(error.what());
   }
 
   // A producer that is held waits for the errors of all that it has sent.
@@ -154,27 +122,8 @@ void JobStream::step(Time now) {
       clock_->own_time(now) < clock_->stop() && !offers.finished && clock_->consumer_stalls(now), to_read);
   runner_.step(now);
   if (plan_.entry.rate && is_saved) save_figures_if_stuck(now);
-  if (!outbox_ && runner_.stage() == StreamRunner::Stage::kDrained && checker().end_comparisons())
-    return finish("");
+  if (runner_.stage() == StreamRunner::Stage::kDrained && checker().end_comparisons()) return finish("");
   if (is_feeding() && release_ && release_->try_to_stop(now)) stage_ = Stage::kStopped;
-}
-
-bool JobStream::heed_joiner(bool is_saved) {
-  using enum Outbox::Verdict;
-  outbox_->on_acknowledged(runner_.acknowledged());
-  const Outbox::Verdict verdict = outbox_->verdict();
-  if (verdict == kFinish && checker().end_comparisons()) {
-    note(workers_.now());
-    finish("");
-  } else if (verdict == kReadAgain) {
-    reads_again_ = true;
-    own_baton_ = spare_baton();
-    drop();
-  } else if (const Round needed = outbox_->needed_from();
-             is_saved && std::exchange(trimmed_to_, needed) != needed) {
-    runner_.reader().confirm_if_sound();
-  }
-  return stage_ == Stage::kRunning;
 }
 
 std::string JobStream::check_feeding() {
@@ -241,7 +190,7 @@ Spell JobStream::spell(Time now) const {
 
 Time JobStream::rests_until(Time now, Duration longest_rest) const {
   const bool is_calm = is_feeding() && plan_.entry.rate && !plan_.entry.consumer_stall && !leeway_ &&
-                       !outbox_ && !release_ && !runner_.offers().finished &&
+                       !release_ && !runner_.offers().finished &&
                        spell(now).waited < TakeoverPolicy::kPromptCommit &&
                        runner_.offers().last_ack_delay < TakeoverPolicy::kPromptCommit;
   return is_calm ? std::clamp(statistics_->next_look(), now, now + longest_rest) : now;
@@ -250,13 +199,6 @@ Time JobStream::rests_until(Time now, Duration longest_rest) const {
 bool JobStream::is_moving() const {
   if (stage() <= Stage::kOpened) return origin_.vacant_since.has_value();
   return stage_ == Stage::kStopped || (is_feeding() && release_);
-}
-
-void JobStream::fail(std::string failure) {
-  if (!outbox_) return finish(std::move(failure));
-  runner_.feeder().abandon();
-  outbox_->fail(std::move(failure));
-  stage_ = Stage::kAwaitingJoiner;
 }
 
 void JobStream::finish(std::string failure) {

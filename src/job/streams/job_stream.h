@@ -4,7 +4,6 @@
 #include "job/streams/held_stream.h"
 #include "job/streams/release.h"
 #include "job/streams/stream_statistics.h"
-#include "job/stripes/outbox.h"
 #include "sweep/run/run_workers.h"
 
 namespace seamgrid {
@@ -14,27 +13,20 @@ namespace seamgrid {
 ///
 /// The two ends are won apart, so for a moment this may read the corrections of rounds that another generator
 /// has sent. It judges none until its own producer has had those rounds acknowledged.
-///
-/// A substream is run by the whole stream's numbers. It counts no shot, but mails its findings to the joiner,
-/// and is done when its head is.
 class JobStream final : public HeldStream {
  public:
   /// The workers must last until this is over. Its checker adds its errors to `checkers_point`. `max_errors`
   /// goes by the plan's point, which has the streams' whole tallies, or shots that are decoded again after a
-  /// move would count twice towards it. A substream needs `send`, and an `open` whose consumer waits.
+  /// move would count twice towards it.
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-            Open open, RunWorkers& workers, GapThreads* gaps = nullptr, CoreBudget* budget = nullptr,
-            SendStripeMessage send = {});
+            Open open, RunWorkers& workers, GapThreads* gaps = nullptr, CoreBudget* budget = nullptr);
 
   Time rests_until(Time now, Duration longest_rest) const override;
-  bool on_stripe_message(NodeId from, StripeMail::Message message) override;
   void drop() override;
   void release(Time now) override;
   Blob spare_baton() override;
   Spell spell(Time now) const override;
-  StreamsPace take_pace() override {
-    return statistics_ && !outbox_ ? statistics_->take_pace() : StreamsPace{};
-  }
+  StreamsPace take_pace() override { return statistics_ ? statistics_->take_pace() : StreamsPace{}; }
   bool is_moving() const override;
   Checker& checker() override { return runner_.checker(); }
   bool has_started() const override { return runner_.has_clock(); }
@@ -51,19 +43,14 @@ class JobStream final : public HeldStream {
   /// Has the runner go on from the baton, or else from the saved cursor, and returns its figures. If the
   /// stream can't go on, they have its `failure`.
   StreamFigures resume(const RunClock& clock, Time now);
-  /// Gives a substream's ends the whole stream's numbers, and its findings to the outbox.
-  StripeLayout open_substream(const RunClock& clock);
   bool may_judge(const CorrectionBatch& batch);
   void step(Time now) override;
-  /// Returns whether the substream goes on being run.
-  bool heed_joiner(bool is_saved);
   /// Throws `Error` if the producer can't go on. Returns what is wrong if the trouble is this machine's own.
   std::string check_feeding();
   void set_pace(Time now);
   /// The reader saves a cursor only if it has moved, and the figures travel in that.
   void save_figures_if_stuck(Time now);
   void end_when_drained(Time now);
-  void fail(std::string failure);
   void finish(std::string failure);
   void note(Time now);
   Cursor make_cursor();
@@ -72,15 +59,13 @@ class JobStream final : public HeldStream {
   GapRoom* const gap_room_;
   const Workers& workers_;
 
-  // The runner's tasks use these three. The last two are made at the start.
-  const std::unique_ptr<Outbox> outbox_;  ///< Null unless it is a substream.
+  // The runner's tasks use these two, which are made at the start.
   std::optional<StreamClock> clock_;
   std::optional<StreamStatistics> statistics_;
   StreamRunner runner_;
   std::optional<Release> release_;
 
   Round resumed_at_ = 0;
-  Round trimmed_to_ = 0;          ///< The outbox's `needed_from`, when a cursor was last saved for its sake.
   Time all_saved_at_;             ///< When no cursor was last on its way.
   Round held_from_ = UINT64_MAX;  ///< The last `first_held_round`.
   struct Look {

@@ -5,6 +5,7 @@
 #include "job/policy.h"
 #include "job/streams/job_stream.h"
 #include "job/stripes/joiner.h"
+#include "job/stripes/stripe_worker.h"
 
 namespace seamgrid {
 namespace {
@@ -207,9 +208,12 @@ void RunShare::add_stream(const StreamRecord& stream, std::optional<Time> last_p
   if (plan.is_head()) {
     made = std::make_unique<Joiner>(stream.name, plan, checkers_points_[place.point], origin, open, workers_,
                                     send);
+  } else if (plan.substream) {
+    made =
+        std::make_unique<StripeWorker>(stream.name, plan, origin, open, workers_, *budgets_.at(user), send);
   } else {
     made = std::make_unique<JobStream>(stream.name, plan, checkers_points_[place.point], origin, open,
-                                       workers_, gap_workers_.at(user).get(), budgets_.at(user), send);
+                                       workers_, gap_workers_.at(user).get(), budgets_.at(user));
   }
   if (const auto word = heads_words_.find(place.head); plan.substream && word != heads_words_.end())
     made->on_stripe_message(word->second.first, word->second.second);
@@ -230,11 +234,13 @@ void RunShare::on_stripe_mail(NodeId from, const StripeMail& mail) {
   uint32_t first = mail.head;
   uint32_t count = 1;
   std::unique_lock lock(mutex_);
-  if (!std::holds_alternative<SubstreamNews>(mail.message)) {
+  const uint32_t substreams = run_->streams[mail.head].plan.striping->substreams;
+  if (const auto* const order = std::get_if<StripeOrder>(&mail.message)) {
+    if (order->substream >= substreams) throw Error("there is no substream {}", order->substream);
+    first = run_->places[mail.head].first_substream + order->substream;
+  } else if (!std::holds_alternative<SubstreamNews>(mail.message)) {
     first = run_->places[mail.head].first_substream;
-    count = run_->streams[mail.head].plan.striping->substreams;
-    if (const auto* word = std::get_if<JoinerWord>(&mail.message); word && word->wanted.size() != count)
-      throw Error("a joiner's word has other substreams than the plan");
+    count = substreams;
     if (const auto* word = std::get_if<JoinerWord>(&mail.message))
       joiners_words_[mail.head].on_word(*word, ticker_.now());
     heads_words_[mail.head] = {from, mail.message};
@@ -299,10 +305,9 @@ std::set<StreamId> RunShare::lost_streams(const std::map<uint32_t, StreamSightin
   const std::lock_guard lock(mutex_);
   std::set<StreamId> lost = lost_;
   for (const auto& [head, words] : joiners_words_) {
-    const Striping& striping = *run_->streams[head].plan.striping;
-    for (uint32_t i = 0; i < striping.substreams; ++i) {
+    for (uint32_t i = 0; words.is_stuck() && i < run_->streams[head].plan.striping->substreams; ++i) {
       const auto found = cursors.find(run_->places[head].first_substream + i);
-      if (found != cursors.end() && words.strands(striping, i, found->second)) lost.insert(found->second.id);
+      if (found != cursors.end() && found->second.cursor.done) lost.insert(found->second.id);
     }
   }
   return lost;
@@ -418,7 +423,7 @@ Blob RunShare::spare_baton(Held& held, size_t streams, Time now) {
 
 void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   const HeldStream& stream = held->stream;
-  if (stream.own_baton() && !stream.reads_again()) {
+  if (stream.own_baton()) {
     untold_.batons[index] = *stream.own_baton();
     on_news_();
   }
@@ -440,11 +445,6 @@ void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
   moving_.erase(index);
   if (!stream.has_started()) return;
   bid_timeouts_.erase(index);
-  if (stream.reads_again()) {
-    log_info("reading {} again, for its joiner", held->record.name);
-    passed_.emplace(index, *stream.own_baton());
-    add_stream(held->record, ticker_.now());
-  }
   chores_.post([this, held] {
     const std::lock_guard tending(held->tending);
     held->stream.drop();

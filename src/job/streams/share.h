@@ -84,8 +84,8 @@ class Share {
   virtual double least_age(uint32_t stream, Round cursor) const = 0;
   /// The streams that it keeps having trouble with, and why.
   virtual std::map<uint32_t, std::string> failures() const = 0;
-  /// See `JobStream::is_lost` and `JoinersWords::strands`, which goes by its node's cursors. They may have
-  /// been replaced since.
+  /// See `JobStream::is_lost` and `JoinersWords::is_stuck`, for which it needs its node's cursors. They may
+  /// have been replaced since.
   virtual std::set<StreamId> lost_streams(const std::map<uint32_t, StreamSighting>& /*cursors*/) const {
     return {};
   }

@@ -19,7 +19,9 @@ struct Stored {
   StreamTimeline timeline;
   std::vector<LateRounds::Spell> late;
   std::vector<NodeId> generators;
-  SG_FIELDS(failure, checker, counts, seconds, gaps_ns, moves, histograms, timeline, late, generators)
+  uint64_t stripes_sent_again = 0;
+  SG_FIELDS(failure, checker, counts, seconds, gaps_ns, moves, histograms, timeline, late, generators,
+            stripes_sent_again)
 };
 
 // Where `Stored`'s arrays come from and go to.
@@ -92,7 +94,8 @@ Cursor StreamFigures::cursor(bool is_head) const {
       .moves = moves,
       .timeline = timeline,
       .generators = {generators.end() - std::min<ptrdiff_t>(std::ssize(generators), kMostGenerators),
-                     generators.end()}};
+                     generators.end()},
+      .stripes_sent_again = stripes_sent_again};
   const Blob tally(pack(std::exchange(stored.checker.deliveries.tally, {})));
   std::ranges::transform(counts_of(*this), stored.counts.begin(), [](const auto* count) { return *count; });
   std::ranges::transform(seconds_of(*this), stored.seconds.begin(), [](const auto* time) { return *time; });
@@ -126,7 +129,8 @@ StreamFigures StreamFigures::in(const JobCursor& cursor) {
                         .late = LateRounds(stored.late),
                         .generators = stored.generators,
                         .moves = stored.moves,
-                        .longest_move = Duration(stored.gaps_ns[1])};
+                        .longest_move = Duration(stored.gaps_ns[1]),
+                        .stripes_sent_again = stored.stripes_sent_again};
   if (cursor.tally.size() != 0) figures.checker.deliveries.tally = unpack<Tally>(cursor.tally.view());
   check_counts(figures.checker.deliveries.tally);
   for (size_t i = 0; auto* count : counts_of(figures)) *count = stored.counts[i++];

@@ -58,6 +58,7 @@ struct StreamFigures {
   /// In `JobPolicy::kMoveExcuse` after each move. `offers.refused` includes the second.
   Histogram lag_after_moves;
   Round refused_after_moves = 0;
+  uint64_t stripes_sent_again = 0;  ///< Of a head.
 
   /// The histograms and late rounds are as fine as fits. Throws `Error` if the rest doesn't.
   Cursor cursor(bool is_head = false) const;

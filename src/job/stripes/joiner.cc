@@ -1,8 +1,6 @@
 #include "job/stripes/joiner.h"
 
-#include "base/hash.h"
 #include "base/log.h"
-#include "base/pack.h"
 #include "job/policy.h"
 #include "job/streams/resumption.h"
 
@@ -12,7 +10,7 @@ Joiner::Joiner(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> c
                Open open, RunWorkers& workers, SendStripeMessage send)
     : HeldStream(std::move(name), std::move(plan), origin),
       checkers_point_(std::move(checkers_point)),
-      workers_(workers.of(plan_.entry)),
+      timer_(&workers.prompt),
       send_(std::move(send)),
       bid_(name_, workers.blocking, [open = std::move(open)] { return open([] {}, [](Round) {}); }) {}
 
@@ -35,6 +33,7 @@ void Joiner::start(Time now, const RunClock& clock) {
   const Deliveries& counted = figures.checker.deliveries;
   resumed_at_ = confirmed_ = acknowledged_ = counted.position.round;
   confirmed_defects_ = counted.defects;
+  sent_again_ = sent_again_before_ = figures.stripes_sent_again;
   checker_.emplace(
       plan_,
       Checker::Options{
@@ -45,22 +44,38 @@ void Joiner::start(Time now, const RunClock& clock) {
   all_saved_at_ = now;
   stage_ = Stage::kRunning;
 
-  const uint64_t spell = checksum(pack(origin_.generator), now.time_since_epoch().count()) | 1;
   const std::lock_guard lock(mutex_);
   saved_ = saved_round;
-  inbox_.emplace(StripeLayout{*plan_.striping, schedule_->planned_end()}, resumed_at_, spell);
-  send_(std::nullopt, inbox_->word(saved_, workers_.now() - clock_->times().start));
+  dealer_.emplace(StripeLayout{*plan_.striping, schedule_->planned_end()}, plan_.device->model.windowing(),
+                  *clock_->rounds(), plan_.device->peak_defects, resumed_at_);
+  speak(now);
+}
+
+void Joiner::speak(Time now) {
+  send_(std::nullopt, JoinerWord{saved_, (timer_.now() - clock_->times().start).count()});
   spoke_at_ = now;
 }
 
 bool Joiner::on_stripe_message(NodeId from, StripeMail::Message message) {
   const std::lock_guard lock(mutex_);
-  if (!inbox_) return false;
-  if (inbox_->add(std::get<SubstreamNews>(std::move(message)), workers_.now()))
-    send_(from, inbox_->word(saved_, workers_.now() - clock_->times().start));
-  while (std::optional<SegmentFindings> segment = inbox_->take_next())
-    accept(*std::move(segment), workers_.now());
+  if (!dealer_) return false;
+  dealer_->on_news(from, std::get<SubstreamNews>(std::move(message)), timer_.now());
+  while (std::optional<SegmentFindings> segment = dealer_->take_next())
+    accept(*std::move(segment), timer_.now());
+  deal();
   return false;
+}
+
+void Joiner::deal() {
+  for (const auto& [node, order] : dealer_->deal(timer_.now())) send_(node, order);
+  if (dealer_->next_look() >= deals_at_) return;
+  deals_at_ = dealer_->next_look();
+  timer_.post_at(deals_at_, [this, at = deals_at_] {
+    const std::lock_guard lock(mutex_);
+    if (!dealer_ || at != deals_at_) return;
+    deals_at_ = Time::max();
+    deal();
+  });
 }
 
 void Joiner::accept(SegmentFindings segment, Time now) {
@@ -94,17 +109,17 @@ void Joiner::step(Time now) {
 
   std::unique_lock lock(mutex_);
   if (is_saved && confirmed_at_ != Time()) saved_ = confirmed_;
-  if (now >= spoke_at_ + JobPolicy::kJoinerSpeaksEvery) {
-    send_(std::nullopt, inbox_->word(saved_, workers_.now() - clock_->times().start));
-    spoke_at_ = now;
-  }
-  if (failure_.empty()) failure_ = inbox_->failure();
-  const Round acknowledged = std::exchange(acknowledged_, inbox_->joint_end());
-  if (is_released_) inbox_.reset();
+  if (now >= spoke_at_ + JobPolicy::kJoinerSpeaksEvery) speak(now);
+  if (failure_.empty()) failure_ = dealer_->failure();
+  sent_again_ = sent_again_before_ + dealer_->dealt_again();
+  if (is_released_) dealer_.reset();
   lock.unlock();
 
-  statistics_->note(now, {.offers = {.due = schedule_->due_by(now), .acknowledged = acknowledged_},
-                          .is_feeding = acknowledged < schedule_->planned_end()});
+  // Findings come only of rounds that are saved.
+  const Round saved = checker_->deliveries().position.round;
+  const Round saved_before = std::exchange(acknowledged_, saved);
+  statistics_->note(now, {.offers = {.due = schedule_->due_by(now), .acknowledged = saved},
+                          .is_feeding = saved_before < schedule_->planned_end()});
   if (is_released_) {
     own_baton_ = spare_baton();
     stage_ = Stage::kStopped;
@@ -137,6 +152,7 @@ void Joiner::confirm(Time now) {
 Cursor Joiner::make_cursor() {
   StreamFigures figures = statistics_->figures({}, {});
   figures.failure = failure_;
+  figures.stripes_sent_again = sent_again_;
   return figures.cursor(/*is_head=*/true);
 }
 
@@ -165,7 +181,7 @@ void Joiner::drop() {
   bid_.ends() = {};
   stage_ = Stage::kOver;
   const std::lock_guard lock(mutex_);
-  inbox_.reset();
+  dealer_.reset();
 }
 
 }  // namespace seamgrid

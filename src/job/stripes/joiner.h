@@ -3,19 +3,22 @@
 #include "job/streams/bid.h"
 #include "job/streams/held_stream.h"
 #include "job/streams/stream_statistics.h"
-#include "job/stripes/inbox.h"
+#include "job/stripes/stripe_dealer.h"
 #include "sweep/run/run_workers.h"
 
 namespace seamgrid {
 
 /// One generator's spell with the head of a striped stream. The head has no rounds, and its cursor has the
-/// stream's only tally. The joiner accepts each segment's findings after all earlier ones, which checks the
-/// junction between them, and dates them then. So its counts and its lag are those of the whole stream.
+/// stream's only tally. The joiner deals the stripes, and accepts each segment's findings after all earlier
+/// ones, which checks the junction between them, and dates them then. So its counts and its lag are those of
+/// the whole stream.
 class Joiner final : public HeldStream {
  public:
   /// As for a `JobStream`, but `open` must give a consumer that waits.
   Joiner(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
          Open open, RunWorkers& workers, SendStripeMessage send);
+
+  ~Joiner() override { timer_.stop(); }
 
   bool on_stripe_message(NodeId from, StripeMail::Message message) override;
   Time rests_until(Time now, Duration /*longest_rest*/) const override { return now; }
@@ -34,14 +37,16 @@ class Joiner final : public HeldStream {
   const Bid& bid() const override { return bid_; }
   void start(Time now, const RunClock& clock) override;
   void step(Time now) override;
-  /// Needs the lock.
+  // These three need the lock.
+  void speak(Time now);
+  void deal();
   void accept(SegmentFindings segment, Time now);
   /// Has the checker's figures saved, once the last are and if that is due.
   void confirm(Time now);
   Cursor make_cursor();
 
   const std::shared_ptr<PointCounts> checkers_point_;
-  const Workers& workers_;
+  Workers timer_;
   const SendStripeMessage send_;
 
   // They are made at the start.
@@ -51,6 +56,8 @@ class Joiner final : public HeldStream {
   std::optional<StreamStatistics> statistics_;
 
   Round resumed_at_ = 0;
+  uint64_t sent_again_before_ = 0;  ///< Stripes, by earlier joiners.
+  uint64_t sent_again_ = 0;
   Round confirmed_ = 0;  ///< By its last cursor, like the next three.
   uint64_t confirmed_defects_ = 0;
   bool has_confirmed_end_ = false;  ///< It was at the stream's end, or had a failure.
@@ -61,9 +68,10 @@ class Joiner final : public HeldStream {
   std::string failure_;
   bool is_released_ = false;
 
-  std::mutex mutex_;            ///< Guards the next two. The checker accepts only under it.
-  std::optional<Inbox> inbox_;  ///< While it takes findings.
-  Round saved_ = 0;             ///< See `JoinerWord`.
+  std::mutex mutex_;                    ///< Guards the next three. The checker accepts only under it.
+  std::optional<StripeDealer> dealer_;  ///< While it takes findings.
+  Time deals_at_ = Time::max();         ///< By `timer_`.
+  Round saved_ = 0;                     ///< See `JoinerWord`.
 
   Bid bid_;
 };

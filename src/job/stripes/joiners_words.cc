@@ -1,7 +1,6 @@
 #include "job/stripes/joiners_words.h"
 
 #include "job/policy.h"
-#include "job/stripes/stripe_layout.h"
 
 namespace seamgrid {
 
@@ -12,13 +11,8 @@ void JoinersWords::on_word(const JoinerWord& word, Time now) {
   words_at_saved_ = std::exchange(saved_, word.saved) == word.saved ? words_at_saved_ + 1 : 1;
 }
 
-bool JoinersWords::strands(const Striping& striping, uint32_t substream, const StreamSighting& cursor) const {
-  if (JobPolicy::kJoinerSpeaksEvery * int64_t(words_at_saved_) < JobPolicy::kLongestOutdatedJoiner)
-    return false;
-  const StripeLayout layout{striping, UINT64_MAX};
-  return cursor.cursor.done ||
-         layout.next_round_of(substream, striping.whole_round(substream, cursor.round)) >
-             layout.next_round_of(substream, saved_);
+bool JoinersWords::is_stuck() const {
+  return JobPolicy::kJoinerSpeaksEvery * int64_t(words_at_saved_) >= JobPolicy::kLongestOutdatedJoiner;
 }
 
 RunClock JoinersWords::correct(const RunClock& own) const {

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "control/job_messages.h"
 #include "job/streams/stream_clock.h"
 #include "job/stripes/stripe_mail.h"
 
@@ -20,9 +19,8 @@ class JoinersWords {
   /// The clock for a spell that starts now, in place of the generator's `own`. That goes by its machine's
   /// wall clock, and a substream that was drawn a second late would make the whole stream so.
   RunClock correct(const RunClock& own) const;
-  /// Whether the joiner is stuck for good on that substream, whose `cursor` is past the head's, or done. Only
-  /// `recover` does that, by taking the head back. The substream must then start again.
-  bool strands(const Striping& striping, uint32_t substream, const StreamSighting& cursor) const;
+  /// A substream that is done meanwhile must start again. Only `recover` does that, by taking the head back.
+  bool is_stuck() const;
 
  private:
   std::deque<Time> starts_;  ///< By the last words. Each is late by the time that its word took to come.

@@ -6,10 +6,19 @@
 #include <variant>
 
 #include "base/clock.h"
+#include "base/hash.h"
 #include "catalog/catalog.h"
 #include "decode/schedule.h"
+#include "rounds/codec.h"
 
 namespace seamgrid {
+
+inline uint64_t checksum_of(const RoundLists& edges) {
+  const auto bytes = [](const auto& list) {
+    return ByteView(reinterpret_cast<const uint8_t*>(list.data()), list.size() * sizeof(list[0]));
+  };
+  return checksum(bytes(edges.items), checksum(bytes(edges.starts)));
+}
 
 /// The `Findings` of one segment. But for their times, they are the same whoever decodes and examines it.
 struct SegmentFindings {
@@ -22,37 +31,37 @@ struct SegmentFindings {
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;
   int64_t lag_ns = 0;  ///< When it was examined, by its generator's clock.
-  SG_FIELDS(extent, segment, fault, carried_in, carried_out, mistakes, defects, multi_unit_defects, lag_ns)
+  uint64_t edges = 0;  ///< Their `checksum_of`.
+  SG_FIELDS(extent, segment, fault, carried_in, carried_out, mistakes, defects, multi_unit_defects, lag_ns,
+            edges)
   Time arrived;  ///< At the joiner.
 
   Round end() const { return extent.first.round + extent.rounds; }
 };
 
-/// From a substream's generator to the joiner, with each segment and in answer to each `JoinerWord`.
+/// From a substream's generator to a joiner, with the findings that it has ordered, and in answer to each
+/// word.
 struct SubstreamNews {
   uint32_t substream = 0;
-  uint64_t joiner = 0;  ///< As in the last word that the sender has heard, like the next.
-  uint64_t ask = 0;
-  Round from = 0;  ///< Where the first of `segments` starts, or the next will.
+  bool takes_orders = true;
   std::vector<SegmentFindings> segments;
-  Round first_unsaved = 0;  ///< Of the rounds that it owns.
-  std::string failure;      ///< Why it can't go on, or "".
-  SG_FIELDS(substream, joiner, ask, from, segments, first_unsaved, failure)
+  std::vector<uint64_t> ended;  ///< The stripes of which it will say no more.
+  std::string failure;          ///< Why it can't go on, or "".
+  SG_FIELDS(substream, takes_orders, segments, ended, failure)
+};
+
+/// From the joiner to a substream's generator, which is to send that stripe and examine its corrections.
+struct StripeOrder {
+  uint32_t substream = 0;
+  uint64_t stripe = 0;
+  SG_FIELDS(substream, stripe)
 };
 
 /// From the joiner to all generators, since any may be about to have a substream.
 struct JoinerWord {
-  struct Wanted {
-    Round from = 0;    ///< The first of the substream's rounds whose findings it lacks.
-    uint64_t ask = 0;  ///< It rises when the substream's news has started later than that.
-    SG_FIELDS(from, ask)
-  };
-
-  uint64_t joiner = 0;  ///< It differs for each spell with the head, and is never 0.
-  Round saved = 0;  ///< The head's cursor is there on a majority, so no joiner will want an earlier round.
-  std::vector<Wanted> wanted;  ///< By substream.
-  int64_t age_ns = 0;          ///< Of the stream's clock, as this was sent.
-  SG_FIELDS(joiner, saved, wanted, age_ns)
+  Round saved = 0;     ///< The head's cursor is there on a majority.
+  int64_t age_ns = 0;  ///< Of the stream's clock, as this was sent.
+  SG_FIELDS(saved, age_ns)
 };
 
 /// The head is done. It comes from the generators of the head's replicas, since the joiner has then gone.
@@ -62,7 +71,7 @@ struct JoinEnd {
 };
 
 struct StripeMail {
-  using Message = std::variant<SubstreamNews, JoinerWord, JoinEnd>;
+  using Message = std::variant<SubstreamNews, JoinerWord, JoinEnd, StripeOrder>;
 
   RunTag run = 0;
   uint32_t head = 0;  ///< The index of the striped stream in the run.

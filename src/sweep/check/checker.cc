@@ -55,8 +55,7 @@ Checker::Saved Checker::save() const {
 
 void Checker::resume(const Saved& saved, const Extent& last, Time now) {
   const Position& from = saved.deliveries.position;
-  // A substream may be waiting for its next stripe.
-  const Round unread = plan_.substream && from.round > last.end().round ? 0 : last.end().round - from.round;
+  const Round unread = last.end().round - from.round;
   if (unread > UINT32_MAX)
     throw Error("its cursor is at round {}, and its end at {}", from.round, last.end().round);
   // With no digest, the ledger draws those rounds again.
@@ -71,7 +70,12 @@ void Checker::resume(const Saved& saved, const Extent& last, Time now) {
 
 Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
   thread_local RoundLists edges;
-  Findings findings = seamgrid::examine(plan_, ledger_, batch, arrived, edges);
+  return examine(batch, arrived, ledger_, edges);
+}
+
+Findings Checker::examine(const CorrectionBatch& batch, Time arrived, const Ledger& ledger,
+                          RoundLists& edges) {
+  Findings findings = seamgrid::examine(plan_, ledger, batch, arrived, edges);
   if (is_sampled_ && findings.fault.empty() && !findings.segments.empty() && sample_wanted_.exchange(false))
     sample(findings, edges);
   return findings;
@@ -193,13 +197,6 @@ void Checker::accept(const Findings& findings) {
     seal_owed_.reset();
   }
   ledger_.forget_before(deliveries_.position.round);
-}
-
-void Checker::skip_to(Round round) {
-  ledger_.forget_before(round);
-  const std::lock_guard lock(mutex_);
-  deliveries_.position = plan_.position_of(round);
-  deliveries_.delivered = round;
 }
 
 bool Checker::keeps_to_seal(const Findings& findings) {

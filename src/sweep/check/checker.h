@@ -80,14 +80,14 @@ class Checker {
   bool expects_shots_of(Round length) const { return ledger_.last_shot_length() == length; }
   /// The costly part of checking, which may run for several batches at once.
   Findings examine(const CorrectionBatch& batch, Time arrived);
+  /// The same for rounds of another `ledger`, whose findings another checker accepts. Leaves the corrections
+  /// in `edges`.
+  Findings examine(const CorrectionBatch& batch, Time arrived, const Ledger& ledger, RoundLists& edges);
   bool has_gaps() const { return gaps_.has_value(); }
   /// If it has, call this before each `accept`, once the last is over. It may take long, and holds no lock.
   void find_gaps(const Findings& findings);
   /// The rest. Findings must come in the order that their batches did.
   void accept(const Findings& findings);
-  /// In place of `accept`, for a substream, whose findings the joiner accepts. Its next correction starts at
-  /// that round.
-  void skip_to(Round round);
   /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
   /// that waits comes from the first batch to arrive after the last call. The comparison is dropped if
   /// `gives_up` comes to say so.

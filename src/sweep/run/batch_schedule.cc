@@ -62,7 +62,6 @@ void BatchSchedule::resume(const Extent& last) {
   shots_started_ = end.shot + (end.round_in_shot != 0 ? 1 : 0);
   length_declared_ = last.shot_length != plan_.shot_length;
   end_ = last.sealed ? next_ : length_declared_ ? last.shot_length : std::max(end_, next_);
-  skip_other_stripes();
 }
 
 void BatchSchedule::plan_end() {
@@ -71,14 +70,12 @@ void BatchSchedule::plan_end() {
   if (clock_ && run_stop_ != Time::max()) end_at(clock_->due_by(run_stop_));
   if (!plan_.striping) return;
   if (const Round most = plan_.rounds_of(plan_.most_shots()); most != UINT64_MAX) end_at(most);
-  skip_other_stripes();
 }
 
-void BatchSchedule::skip_other_stripes() {
-  if (!plan_.substream) return;
-  const Striping& striping = *plan_.striping;
-  const uint64_t stripe = striping.stripe_after(*plan_.substream, next_);
-  next_ = striping.own_begin(stripe) < end_ ? std::max(next_, striping.lead_in(stripe)) : end_;
+void BatchSchedule::keep_to(Round from, Round until) {
+  next_ = from;
+  until_ = until;
+  if (plan_.shot_length != kEndless) shots_started_ = from / plan_.shot_length;
 }
 
 std::optional<Time> BatchSchedule::next_due(Time now, Round delivered) const {
@@ -111,7 +108,6 @@ std::optional<Extent> BatchSchedule::claim(Time now, Round delivered) {
   // Noise goes by the round, so a seal would give every later shot other noise than the seed promises.
   extent.resumable = plan_.resumable || (plan_.entry.stop_rules.max_shots && plan_.shot_length != kEndless);
   next_ = end;
-  skip_other_stripes();
   return extent;
 }
 
@@ -190,9 +186,7 @@ Round BatchSchedule::first_held() const {
 
 Round BatchSchedule::batch_end(Time now, Round delivered) const {
   Round end = window_end_after(next_);
-  Round most = std::min({end_, next_ + largest_batch_, first_held()});
-  if (plan_.substream)
-    most = std::min(most, plan_.striping->end(plan_.striping->stripe_after(*plan_.substream, next_)));
+  Round most = std::min({end_, until_, next_ + largest_batch_, first_held()});
   Round gather_until = next_ + 4 * small_batch_;
   if (clock_) {
     const Round due = clock_->due_by(now);

@@ -13,9 +13,6 @@ namespace seamgrid {
 /// No correction can be made before the last round of a window, so batches end there and go at once, with the
 /// earlier parts of a large window ahead of them. Only windows too small to pay for a message wait for the
 /// next ones, and those of a stream that lags.
-///
-/// A substream's schedule has only the lead-ins and own rounds of its stripes, with the whole stream's
-/// numbers.
 class BatchSchedule {
  public:
   /// How long a small window may wait for others.
@@ -46,6 +43,8 @@ class BatchSchedule {
   void restart(const Position& sealed_end);
   /// Goes on after `last`, which another process sent by the same plan. Call it first, if at all.
   void resume(const Extent& last);
+  /// Keeps to those rounds, such as a stripe's. Call it first, if at all.
+  void keep_to(Round from, Round until);
   void set_pace(const Pace& pace) { pace_ = pace; }
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
@@ -58,13 +57,11 @@ class BatchSchedule {
   double client_load(size_t replicas, bool has_tls) const;
   /// Of the whole of a striped stream, which no count of errors moves.
   Round planned_end() const { return end_; }
-  bool finished() const { return next_ >= end_; }
+  bool finished() const { return next_ >= std::min(end_, until_); }
 
  private:
   /// Ends the stream where the stops that are known ahead say.
   void plan_end();
-  /// Passes over the rounds that only other substreams are sent.
-  void skip_other_stripes();
   Round window_end_after(Round round) const;
   Duration linger() const;
   // Of a window.
@@ -96,8 +93,9 @@ class BatchSchedule {
   Round largest_batch_;
   Position origin_;  ///< The start of a shot. The clock and the counts below begin there.
   Round next_ = 0;
-  Round end_ = UINT64_MAX;  ///< At least `next_`.
-  Round abandoned_ = 0;     ///< Rounds past `end_` that were due when the clock stopped.
+  Round end_ = UINT64_MAX;    ///< At least `next_`.
+  Round until_ = UINT64_MAX;  ///< See `keep_to`.
+  Round abandoned_ = 0;       ///< Rounds past `end_` that were due when the clock stopped.
   bool length_declared_ = false;
   uint64_t shots_started_ = 0;
   uint64_t shots_before_origin_ = 0;  ///< Complete ones. Invariant: with those started, at most `max_shots`.

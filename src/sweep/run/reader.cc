@@ -103,7 +103,7 @@ void Reader::read() try {
   while (findings_.front() != nullptr) {
     const Findings findings = std::move(*findings_.front());
     findings_.pop();
-    take_ ? take_(findings, findings_.front() != nullptr) : accept(findings);
+    accept(findings);
   }
   confirm_locked(arrivals.back().time);
 } catch (const std::exception& error) {

@@ -27,9 +27,6 @@ class Reader {
   void judge_only_if(std::function<bool(const CorrectionBatch&)> may_judge) {
     may_judge_ = std::move(may_judge);
   }
-  /// Call it before `start`, for findings that another checker accepts. `take` gets each in order, and
-  /// whether another follows at once.
-  void pass_findings_to(std::function<void(const Findings&, bool has_more)> take) { take_ = std::move(take); }
   /// Call it before `start`. Gaps may cost a thousand times all other checks.
   void find_gaps_on(Workers& workers, CoreBudget* budget) {
     gap_workers_ = &workers;
@@ -90,7 +87,6 @@ class Reader {
   const std::function<void(const std::exception&)> on_error_;
   std::function<Cursor()> make_cursor_;
   std::function<bool(const CorrectionBatch&)> may_judge_;
-  std::function<void(const Findings&, bool)> take_;
   std::atomic<Time> waiting_since_{Time::max()};
   std::atomic<bool> posted_{false};
   std::atomic<Round> read_until_{0};

@@ -1,0 +1,63 @@
+# Dealing a job's stripes
+
+**Problem.** With stripes in turn, d=51 kept up with a round a microsecond on 25 machines, but its p99 lag was 300 to 1,400 ms. At 0.5% noise only half of the cores were busy.
+About half of those machines lose 1 to 4 cores to their hosts at any time, in waits of 5 to 45 ms. A round counts only after all earlier ones. So the stream had the pace of its slowest machine and the stalls of all of them, and each machine that was added made the tail worse.
+
+**The limit** is one stripe's way on a machine that is well: about 8 ms to be saved, one window's 3 to 11 ms, and 2 ms of mail. That is 13 to 21 ms, if the stripe's windows all find a unit at once.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More substreams | From 13 to 25 at 0.3%, median and p99 went from 64 and 440 ms to 36 and 301. At 0.5%, 19 to 50 went from 790 and 1,409 to 98 and 627. It evens out the work, but every stall still counts. |
+| Move substreams off slow machines sooner | On paper. A hand-over takes longer than the stalls do. |
+| Have another replica decode a late stripe | Clients do that already, after 50 ms. It doesn't help if the generator's own machine has stalled, and the acknowledgement alone had a p99 of 62 to 79 ms. |
+| Send every stripe twice | On paper. It doubles the work, and 0.5% hasn't the cores. |
+| **The joiner deals each stripe, and a late one again** | Chosen. Work goes to whoever is free, and one rule covers stalls, deaths and cut links. |
+
+The price is that a job now acts as a device that keeps its rounds until their corrections come. A dead generator's unread stripes are drawn and sent again, and not read back from its log.
+Keeping them until the head's cursor has passed would deadlock under a full quota, since later stripes could fill every substream. Each copy that counts is still saved on a majority before it is judged.
+
+It replaced the outbox, the inbox, the asks, the reading again, and the ends that translated rounds. But a substream's rounds no longer rise, so it can't use the one stream runner, and has a runner of its own. The product grew by about 340 lines.
+
+## On 25 machines
+
+One endless d=51 stream at a round a microsecond, as median and p99 in ms. These are single runs of 12 to 30 s. The first column is from Zen 4 machines, and the others from Zen 5, so it overstates the gain.
+
+| Bulk noise | In turn | Dealt | Dealt, with four segments to a stripe |
+|---|---|---|---|
+| 0.1% | 16, 301 | 17, 47 | |
+| 0.3% | 64, 440 | 25, 113 | 17, 42; through a power loss and a return, 16, 47 |
+| 0.5% | 790, 1,409 | 57, 207; 75, 176 | 55, 1,004 |
+
+Four segments took 6% more CPU time at 0.3%, and 10% at 0.5%. Their five windows fit a machine's seven units at once, where nine took two turns. So fast streams have four. From 1 to 18% of the stripes were sent again.
+
+## What failed
+
+- **The dealer was itself a serial limit.** At 0.3% and 1.5 million rounds a second, the stream fell 12 s behind with 2.5 of 8 cores busy, and the head moved 21 times. Under a backlog, each message made the dealer go through every order for every late stripe and every machine.
+  By reading, that held up the generator's loop until the others took it for stalled. It now keeps orders by machine, and stops at the first late stripe that finds no room. A machine also gets less than half as much of a backlog.
+  Five overloaded local nodes showed it too, with 25 substreams: 2 s of clock ended 20 s behind, with 17 joiners. With these changes it ended 4.9 s behind, with one, in one run each.
+- **The first quarter second** had lags of 75 to 180 ms, the worst of two runs in four. At 0.5% with narrow stripes, the backlog that it left lasted 2 s, which is that run's p99. Substreams now rehearse before the clock starts.
+- **Counting a machine's stripes,** and multiplying its delay by that, tied all machines as soon as each had one. The first then got several in a row: in a model of steady machines, 3% were sent again for nothing. It now weighs how long they overlap.
+
+## Tuning, in a model
+
+`stripe_dealer.test.cc` has machines that take 18 ms for a stripe, and are a third busy. Every second one stalls eight times a second, for 20 ms on average. Each row changes one setting of the first. The figures are p99s in ms.
+
+| Setting | 5 machines | 10 | 20 |
+|---|---|---|---|
+| Overlap weighs 1, a delay sinks in 0.2 s and is forgotten in 2 s, orders go 15 ms ahead | 68 | 52 | 35 |
+| Overlap weighs 0.5 | 54 | 49 | 34 |
+| It sinks in 1 s | 61 | 49 | 33 |
+| It is forgotten in 10 s | 65 | 45 | 22 |
+| Orders go 5 ms ahead | 53 | 50 | 33 |
+| A stripe is late at 1.1 times the median, not 1.3 | 67 | 55 | 34 |
+| As chosen | 43 | 37 | 22 |
+
+I had expected the second copies to matter most. Keeping away from machines that stall matters more: a second copy of an 18 ms stripe comes at about 45 ms at best.
+
+## Not done
+
+- A stall of the joiner's machine still delays every round. Only placement keeps it on a steady one.
+- Generators still link to all others while a striped job runs. At 80 machines that is 79 idle links each, with a ping a second, which I left.
+- A user's own striped stream still goes in turn.
