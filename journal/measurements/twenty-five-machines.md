@@ -63,3 +63,7 @@ The spinners probably took time from the tunnel, which runs in another control g
 
 1. Do stripes that are dealt to the quickest machine, and dealt again when late, cut the tail that a fixed order gave?
 2. Does relief in proportion end the herding, and what is left of a rack's loss?
+
+## A question for five more
+
+On quiet machines that had taken others' streams, the loops of the node and the client waited for a core in half of their long turns, beside idle cores. Does a higher rank or a core of their own cure that? One machine doesn't show the wait.
