@@ -59,11 +59,54 @@ The spinners probably took time from the tunnel, which runs in another control g
 
 1. Which of a round's waits make up the 19 ms, and what do shorter turns cost in the virtual network's CPU? Local nodes show neither the hosts' wake-ups nor that cost.
 
+Five Zen 4 machines, 3 ms apart, ran 0.8 of a cell for 15 s, in this order. One build took its turns from the environment, and the first three runs also timed their stages.
+
+| A node's turn | Lag: median; p99, ms | Node's cores | Tunnel's | Mean steal |
+|---|---|---|---|---|
+| 4 ms, as before | 29; 299 | 0.86 | 1.14 | 0.8 |
+| 2 ms, with a second sync at once | 20; 48 | 0.91 | 1.13 | 0.8 |
+| 1 ms | 16; 31 | 0.87 | 1.08 | 0.6 |
+| 4 ms | 35; 199 | 0.79 | 1.00 | 1.6 |
+| 2 ms | 20; 56 | 0.89 | 1.10 | 0.8 |
+| 1 ms | 27; 114 | 0.89 | 1.09 | 1.2 |
+| 2 ms, with thin entries | 26; 81 | 0.77 | 1.02 | 1.2 |
+
+In all but the first and fourth, the client still sent every 4 ms, but listened every 1. Shorter turns cost at most a tenth of a core. The median from a batch's arrival to its saving fell from 10.4 to 3.8 ms, and a ping's from 13 to 6.
+The hosts were worse in both runs of 4 ms than in the best of the others, so the p99s prove less than the stages do.
+
 ## Questions for the second 25
 
 1. Do stripes that are dealt to the quickest machine, and dealt again when late, cut the tail that a fixed order gave?
 2. Does relief in proportion end the herding, and what is left of a rack's loss?
 
+These were Zen 5 machines, so don't compare their times with the first set's too closely. Mean steal was 0.7 to 1.1 cores, and 2.4 to 3.9 on the worst host.
+
+| Bulk noise | Stripes | Seconds | Lag: median; p99, ms | Busy cores | Holds |
+|---|---|---|---|---|---|
+| 0.1% | 10 substreams | 15 | 17; 47 | 1.3 | Yes |
+| 0.3% | 23 | 15 | 25; 113 | 2.2 | No |
+| 0.3% | 23, half as wide | 15 | 17; 42 | 2.3 | Yes |
+| 0.3% | That, while a machine loses power and returns | 30 | 16; 47, and 76 at most | 2.3 | Yes |
+| 0.3%, at 1.5M rounds/s | 25, half as wide | 12 | 5,767; 11,665 | 2.5 | No |
+| 0.5% | 25 | 15, twice | 57; 207 and 75; 176 | 3.5; 3.7 | No |
+| 0.5% | 25, half as wide | 15 | 55; 1,004 | 3.8 | No |
+
+With relief and turns of 1 ms, the whole part had a median of 20 ms and a p99 of 111, on 4.4 cores, with nothing refused. But 1,585 streams were over 50 ms, and 1,600 moved.
+At 0.6 of it, with the same faults as before, the figures were 16 and 73 ms. Two slow machines did little harm after their first 3 s. Once the rack was dead too, 600 to 1,400 streams were late in each second. The longest gap was 682 ms.
+
 ## A question for five more
 
 On quiet machines that had taken others' streams, the loops of the node and the client waited for a core in half of their long turns, beside idle cores. Does a higher rank or a core of their own cure that? One machine doesn't show the wait.
+
+Five Zen 5 machines ran 1.1 cells for 68 s, while hosts took 2 to 3.9 cores from three of them. Relief put nearly all streams on the other two, and the lag was 37 ms in the median, with a p99 of 786. A script changed the threads' ranks every 3 s.
+
+| On the busiest machine | The client's loop: cores run; waited | The node's loop |
+|---|---|---|
+| As built | 0.68; 0.72 | 0.50; 0.31 |
+| Units and workers nicer | 0.70; 0.49 | 0.49; 0.26 |
+| Loops at niceness -10 | 0.68; 0.51 | 0.46; 0.22 |
+| Loops pinned | 0.64; 1.11 | 0.51; 0.26 |
+| Loops on cores of their own | 0.65; 0.99 | 0.53; 0.25 |
+
+Pinning hurts, since a pinned thread can't leave a core that the host has taken. No setting changed the lag beyond its noise. The client's loop is what limits a machine that takes others' streams.
+On three of those machines alone, the night had a median of 18 ms and a p99 of 150, though no loop waited for long. Each commit then needs all three, and each lost about a core to its host.
