@@ -21,3 +21,8 @@ The prototype also let a box count on an idle unit that had been due for 2 ms, a
 
 **Not built: batches across streams.** Windows can share a kernel's batch only if they share its tables, and the night's 400 streams have 70 models. In the prototype, sorting each 32 parcels by model gave 0.98, sorting all of them 0.92,
 and batches four times as long 0.95. Sharing tables among the noise levels of one geometry would be a new layout of the kernel, for at most those gains.
+
+We later measured the bound on one machine's share of the big night: 124 streams of 15 models, most of them slow. `bench/unit_cost.py` decoded them in batches of 5 ms, in turn with a workload in which each model's streams were one.
+That takes **0.92** of the time for each defect (35.2 ns for 38.2), or about 16 µs for each parcel that it saves. It is what perfect merging would give if every parcel waited 5 ms, and they wait 2 at most.
+So we expect 4% of the units' time, which is under 2% of a machine's, for a second kind of order. Even with warm caches as well, the units would take 0.80 of today's time.
+In the service, 87% of a unit's samples were in the program, nearly all in the kernel, and no function had 7%. Skipping a stride's waking and merging when their lists are empty gave 0.997.
