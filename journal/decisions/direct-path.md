@@ -7,7 +7,7 @@
 | Design | Verdict |
 |---|---|
 | A board of mailboxes for each attempt, as the prototype had | Settle-alone has no bound on its messages in flight, so it would need the rings too. Each queued grid would hold megabytes of cold memory. On paper. |
-| **Keep a ring for each pair of units, read it in place, and add slots for the answers** | Chosen. There is one path for both protocols, and a dead unit is handled as before. |
+| **Keep a ring for each pair of units, read it in place, and add slots for the answers** | Chosen. There is one path for both protocols, and a dead unit is handled as before. The slots were [later removed](#the-slots-are-gone-again). |
 
 ## What each change gained
 
@@ -67,12 +67,46 @@ These lost, on 30 slices, in six runs each on a host that moved one run by 10%. 
 
 The two programs' ranges overlap in every column. In the first table, 0.4.0 took 2.12 at 0.3% too, so don't count on the 0.89.
 
-At 0.1%, d=15 takes either about 0.88 or about 1.3. The slow kind came in three runs of five now, and in one of five before. We suspect that the host puts the unit and the pool on one physical core, but **haven't ruled out a regression.**
+At 0.1%, d=15 takes either about 0.88 or about 1.3. The slow kind came in three runs of five now, and in one of five before. We suspect that the host puts the unit and the pool on one physical core.
+**It is no regression:** in 36 more runs of each, in turn, 6 of 0.4.0's took over 1.1, and 7 of ours. Both medians were 0.89.
 
 Beside five busy loops, d=51 at 0.1% took 1.12 to 1.28, with a p99 of 1.5 to 2.2, where one unit takes 5.0.
 
 On three nodes of ten units, `hardware-clock` had a p99 lag of 18, 11, 14, 21 and 13 ms in runs of 5 s, against 0.4.0's 17, 25 and 17.
 One run of `wide-night` for 12 s didn't hold: 46 of its 120 streams had over 1% of their rounds late, counting their first and last windows. We didn't run 0.4.0 beside it.
+
+## The slots are gone again
+
+We read the prototype beside the product. It runs the same slices and the same tree, and differs in these ways. The times are the product's, at 0.1% and at 0.5%, from marks in single runs of 200 windows.
+
+| The prototype | The product | µs |
+|---|---|---|
+| Its threads read the rounds where they lie, and it warms them before its clock starts. | Plans the window, and copies and splits the rounds for other processes. | 19 to 21; 42 |
+| Each thread reads one plain order. | Each unit takes a box from a queue, and unpacks the order. | 5 to 6; 6 |
+| It measures nothing. | Each unit asks the system for its CPU time, for the users' shares, and packs an answer. | 4; 5 |
+| It appends the pieces to memory that it keeps. | Reads the answers, joins them in new memory, and delivers them in order. | 8; 11 |
+| Its root sets one word that all slices poll. | Passes the verdict down the tree. | Not timed |
+
+That is about 38 and 64 µs, of a gap of about 55 and 45. So the prototype's gain came from having no processes, no shares and no copy, and not from where the answers go.
+
+The slots saved nothing that we could measure. The pool had the last answer 2 µs after it was written without them, and 1 to 4 with them. The order was stored after 19 µs without warm memory, and 18 to 21 with it.
+Whole runs in turn, on a host that was taking cores, gave these medians in µs a round, and their ranges:
+
+| | 0.1%, nine runs | 0.5%, five runs |
+|---|---|---|
+| With slots and warm memory | 1.27 (1.13 to 2.79) | 4.06 (3.88 to 4.42) |
+| No slots | 1.24 (1.10 to 1.41) | |
+| No warm memory | 1.22 (1.08 to 1.94) | |
+| Neither | 1.31 (1.17 to 1.63) | 4.36 (3.89 to 4.40) |
+| The rounds are warmed before the clock starts | 1.22 (1.13 to 1.61) | 4.33 (3.84 to 4.85) |
+| A flat tree | 1.26 (1.12 to 1.50) | |
+| The units don't ask for their CPU time at the end | 1.37 (1.11 to 1.92) | |
+| 15 slices | 1.29 (1.20 to 1.81) | 4.92 (3.90 to 5.12) |
+| 30 slices | 1.45 (1.15 to 1.97) | 4.47 (3.82 to 4.72) |
+
+Those runs can't resolve less than a tenth, and the first table's quiet ones showed no gain either. So the slots and the warming were deleted, which is 240 lines. `experiments/answer-slots.patch` has them.
+
+**Wrong guess:** that the junction makes one slice the last to finish. The median slice takes 30 µs to list, check and pack its edges, and the last is seldom the junction's.
 
 ## Not built: slices that start as their rounds come
 

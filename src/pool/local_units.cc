@@ -66,9 +66,7 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
     queue.backlog += cost * order.boxes();
   }
   gang.unanswered = gang.entries.size();
-  backplane_.queue(priority).warm_up(queue.next_ticket, gang.entries.size());
   gang.stored = store_orders(std::move(orders), orders_);
-  if (gang.stored.sheet && gang.stored.rounds) rounds_to_warm_ = gang.stored.rounds->size;
   if (queue.gangs.empty()) queue.last_moved = now;
   queue.gangs.push_back(&gang);
   push_waiting(priority);
@@ -176,36 +174,13 @@ void LocalUnits::close(Gang& gang, Entry& entry) {
   queue_of(gang.priority).backlog -= entry.cost;
 }
 
-bool LocalUnits::read_sheets(Time now) {
-  note_takers(now);
-  with_sheets_.clear();
-  for (const Gang* gang : running_) {
-    if (gang->stored.sheet) with_sheets_.push_back(gang->attempt);
-  }
-  bool has_read = false;
-  for (const AttemptId attempt : with_sheets_) {
-    const Gang& gang = gangs_.at(attempt);
-    const AnswerSheet sheet(orders_.writable(*gang.stored.sheet), gang.entries.size());
-    // Its last answer ends the gang.
-    for (size_t box = 0, left = gang.unanswered; left != 0; box++) {
-      if (gang.entries[box].answered) continue;
-      left--;
-      std::optional<Answer> answer = sheet.read(box);
-      if (!answer) continue;
-      finish(std::move(*answer), now);
-      has_read = true;
-    }
-  }
-  return has_read;
-}
-
 void LocalUnits::finish(Answer&& answer, Time now) {
   Gang& gang = gangs_.at(answer.attempt);
   Entry& entry = gang.entries.at(answer.box - gang.first_box);
   if (entry.is_open) note_takers(gang, now);
   SG_CHECK(!entry.is_open && !entry.answered);
   entry.answered = true;
-  const StoredOrders ended = --gang.unanswered == 0 ? std::move(gang.stored) : StoredOrders();
+  if (--gang.unanswered == 0) gang.stored.release(orders_);
   if (entry.worker) {
     WorkerState& worker = workers_[*entry.worker];
     if (--worker.held == 0) worker.free_at = now;
@@ -214,7 +189,6 @@ void LocalUnits::finish(Answer&& answer, Time now) {
   if (answer.outcome) supervisor_.on_outcome();
   erase_if_done(gang);
   handlers_.on_answer(std::move(answer));
-  ended.release(orders_);  // Only now, since the answers' edges lie there.
 }
 
 void LocalUnits::erase_if_done(const Gang& gang) {
@@ -226,7 +200,6 @@ void LocalUnits::erase_if_done(const Gang& gang) {
 void LocalUnits::wake_units(Time now) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const WorkerClass worker_class : kWorkerClasses) wake_class(worker_class, now);
-  if (rounds_to_warm_ != 0) orders_.warm_up(std::exchange(rounds_to_warm_, 0));
 }
 
 void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
@@ -322,7 +295,7 @@ void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
     backplane_.sleepers(worker_class).remove(unit);
     workers_[worker].is_running = false;
   }
-  read_sheets(now);
+  note_takers(now);
   std::vector<Answer> lost;
   for (const auto& [attempt, gang] : gangs_) {
     for (BoxIndex index = 0; index < gang.entries.size(); index++) {
@@ -347,8 +320,7 @@ void LocalUnits::send(uint32_t worker, const ToWorker& message) {
 
 void LocalUnits::listen() {
   placement_.leave();
-  const bool has_served = links_.stop_watching(std::bind_front(&LocalUnits::serve, this));
-  if (read_sheets(Clock::now()) || has_served) handlers_.on_quiet();
+  if (links_.stop_watching(std::bind_front(&LocalUnits::serve, this))) handlers_.on_quiet();
   // News that came meanwhile waits for its turn in the event loop, like any other.
   if (!backplane_.pool_doorbell().try_sleep()) eventfd_write(doorbell_.native_handle(), 1);
   doorbell_.async_read_some(asio::buffer(rings_.get(), sizeof *rings_),
@@ -360,8 +332,7 @@ void LocalUnits::listen() {
 }
 
 void LocalUnits::spin() {
-  const bool has_served = links_.poll(std::bind_front(&LocalUnits::serve, this));
-  if (read_sheets(Clock::now()) || has_served) {
+  if (links_.poll(std::bind_front(&LocalUnits::serve, this))) {
     last_heard_ = Clock::now();
     handlers_.on_quiet();
   }
@@ -377,7 +348,6 @@ void LocalUnits::poll(Time now) {
   const auto serve = std::bind_front(&LocalUnits::serve, this);
   links_.poll(serve);
   links_.stop_watching(serve);
-  read_sheets(now);
   for (Answer& answer : std::exchange(withdrawn_, {})) finish(std::move(answer), now);
   note_takers(now);
 }

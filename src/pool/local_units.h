@@ -78,8 +78,6 @@ class LocalUnits final : public OwnUnits {
   bool note_takers(Gang& gang, Time now);
   void note_steps(Gang& gang, Time now);
   void close(Gang& gang, Entry& entry);
-  /// Passes on the answers on the running grids' sheets. Returns whether there were any.
-  bool read_sheets(Time now);
   void finish(Answer&& answer, Time now);
   void erase_if_done(const Gang& gang);
   void wake_class(WorkerClass worker_class, Time now);
@@ -105,13 +103,10 @@ class LocalUnits final : public OwnUnits {
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
   std::vector<WorkerState> workers_;
   std::unordered_map<AttemptId, Gang> gangs_;
-  std::vector<Gang*> running_;          ///< Those that have started, and have orders unanswered.
-  std::vector<AttemptId> with_sheets_;  ///< For `read_sheets`.
+  std::vector<Gang*> running_;  ///< Those that have started, and have orders unanswered.
   std::array<Queue, kPriorities.size()> queues_;
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;
-  uint64_t rounds_to_warm_ =
-      0;  ///< In bytes: the latest grid's, since its stream's next window will be like it.
   Time last_heard_;
   Time next_cpu_check_;
   /// Lets handlers that are already queued tell that this is gone.

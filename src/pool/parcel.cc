@@ -93,17 +93,9 @@ CorrectionBatch failed_batch(const Extent& extent, Round depends_until) {
   return {.extent = extent, .failed = true, .edges = Blob(std::move(code)), .depends_until = depends_until};
 }
 
-Bytes warm_room_for_edges(const Parcel& parcel) {
-  constexpr size_t kMostCachedBytes = 1 << 18;
-  Bytes code;
-  code.reserve(parcel.input_bytes());
-  for (size_t at = 0; at < std::min(code.capacity(), kMostCachedBytes); at += 64)
-    __builtin_prefetch(code.data() + at, 1, 2);
-  return code;
-}
-
-Outcome join_outcomes(std::span<Outcome> parts, Bytes code) {
+Outcome join_outcomes(std::span<Outcome> parts) {
   Outcome joined;
+  Bytes code;
   size_t bytes = 0;
   for (const Outcome& part : parts) bytes += part.batches.empty() ? 0 : part.batches.front().edges.size();
   code.reserve(bytes);

@@ -69,11 +69,8 @@ struct Outcome {
 /// The record that stands in for rounds without a correction.
 CorrectionBatch failed_batch(const Extent& extent, Round depends_until);
 
-/// Empty, but with memory for a usual correction, which is fetched while the units work.
-Bytes warm_room_for_edges(const Parcel& parcel);
 /// Of consecutive boxes or legs of one window. Like each of them, it has no batch if it lies in a buffer.
-/// `code` is empty.
-Outcome join_outcomes(std::span<Outcome> parts, Bytes code);
+Outcome join_outcomes(std::span<Outcome> parts);
 /// The outcome of a one-segment parcel, from that of all its parts.
 Outcome whole_outcome(const Parcel& parcel, Outcome joined);
 

@@ -25,7 +25,6 @@ class Units {
  public:
   /// Never called from inside a method of the units.
   struct Handlers {
-    /// The edges of boxes that share an order are valid only until it returns from the last of them.
     std::function<void(Answer&&)> on_answer;
     /// A frame for a box on another machine.
     std::function<void(Relay)> on_relay;

@@ -335,7 +335,6 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   for (const Part& part : attempt.parts)
     part.units->start(make_orders(*task, id, shape, part.begin, part.end, part.units == &local_, patience),
                       priority, now);
-  if (boxes > 1) attempt.code = warm_room_for_edges(std::get<Parcel>(task->work));
 }
 
 void Scheduler::relay(Relay relay) {
@@ -373,7 +372,7 @@ void Scheduler::answered(Answer&& answer, Time now) {
   in_the_way_.erase(id);
   if (!ended.outcomes.empty()) {
     task->source->short_since.reset();
-    Outcome joined = join_outcomes(ended.outcomes, std::move(ended.code));
+    Outcome joined = join_outcomes(ended.outcomes);
     ended.result.outcome = task->leg.is_whole()
                                ? whole_outcome(std::get<Parcel>(task->work), std::move(joined))
                                : std::move(joined);

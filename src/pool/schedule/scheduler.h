@@ -77,7 +77,6 @@ class Scheduler {
     size_t unanswered = 0;
     std::vector<Outcome> outcomes;               ///< By box.
     std::vector<BoxSpeeds::Sample> round_times;  ///< By box.
-    Bytes code;                                  ///< Empty. The outcomes will be joined there.
     TaskResult result;
   };
 

@@ -11,7 +11,7 @@ namespace seamgrid::pool {
 namespace {
 
 /// Of all that a pool shares with its units.
-constexpr uint32_t kLayoutVersion = 7;
+constexpr uint32_t kLayoutVersion = 8;
 constexpr size_t kHeaderBytes = size_t{2} << 20;
 /// Holds the answers for a few of the largest usual windows, so that a worker needn't wait for the pool.
 constexpr size_t kWorkerRingBytes = size_t{256} << 10;

@@ -6,7 +6,6 @@
 #include <bit>
 #include <utility>
 
-#include "pool/shm/cache_lines.h"
 #include "pool/shm/shared_file.h"
 
 namespace seamgrid::pool {
@@ -38,11 +37,8 @@ std::optional<OrderPlace> OrderStore::reserve(uint64_t size) {
 OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
   uint64_t size = 0;
   for (const ByteView part : parts) size += part.size();
-  const bool is_warm = warm_ && block_bits(warm_->size) == block_bits(size);
-  if (const auto place = is_warm ? OrderPlace{std::exchange(warm_, {})->offset, size} : reserve(size)) {
-    constexpr uint64_t kMostFetchedBytes = 2048;  // Long copies have their own way.
-    if (size <= kMostFetchedBytes) fetch_for_writing(writable(*place));
-    uint8_t* next = writable(*place).data();
+  if (const auto place = reserve(size)) {
+    uint8_t* next = mapping_.get() + place->offset;
     for (const ByteView part : parts) next = std::copy(part.begin(), part.end(), next);
     return *place;
   }
@@ -52,13 +48,6 @@ OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
     next += part.size();
   }
   return place;
-}
-
-void OrderStore::warm_up(uint64_t size) {
-  constexpr uint64_t kMostCachedBytes = 1 << 18;
-  if (warm_) release(*warm_);
-  warm_ = size <= kMostCachedBytes ? reserve(size) : std::nullopt;
-  if (warm_) fetch_for_writing(writable(*warm_));
 }
 
 void OrderStore::release(const OrderPlace& place) {

@@ -15,7 +15,7 @@ struct OrderPlace {
   uint64_t size = 0;
 };
 
-/// The packed orders of a pool and its `AnswerSheet`s, in a sparse file in memory that its units share. Usual
+/// The packed orders of a pool, in a sparse file in memory that its units share. Usual
 /// orders lie in a mapped part, whose blocks are reused while they are warm. The rest lie past that, and
 /// their memory is freed.
 class OrderStore {
@@ -29,15 +29,6 @@ class OrderStore {
 
   OrderPlace add(ByteView bytes) { return add_joined({&bytes, 1}); }
   OrderPlace add_joined(std::span<const ByteView> parts);
-  /// Room in the mapped part, if there is any. It holds old bytes.
-  std::optional<OrderPlace> reserve(uint64_t size);
-  /// What `reserve` gave.
-  std::span<uint8_t> writable(const OrderPlace& place) const {
-    return {mapping_.get() + place.offset, place.size};
-  }
-  /// Takes the block that the next `add` of this size will get out of the units' caches, which makes that
-  /// several times quicker. Call it while there is nothing else to do.
-  void warm_up(uint64_t size);
   /// No unit may still use it.
   void release(const OrderPlace& place);
   /// Valid until the place is released.
@@ -48,10 +39,12 @@ class OrderStore {
   /// Blocks are powers of two, up to this one.
   static constexpr int kLargestBlockBits = 21;
 
+  /// Room in the mapped part, if there is any.
+  std::optional<OrderPlace> reserve(uint64_t size);
+
   Fd file_;
   std::shared_ptr<uint8_t> mapping_;
   std::array<std::vector<uint64_t>, kLargestBlockBits + 1> free_blocks_;  ///< Offsets, by `block_bits`.
-  std::optional<OrderPlace> warm_;                                        ///< Free, but not among those.
   uint64_t mapped_end_ = 0;
   FileSpace unmapped_{kMappedBytes};
 };

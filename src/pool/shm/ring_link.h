@@ -17,9 +17,6 @@ class RingLink {
     peer_.ring();
   }
 
-  /// Tells the peer of news that doesn't come by the ring.
-  void ring() const { peer_.ring(); }
-
   /// Like `send`, but doesn't wait until the peer can see the frame, which takes a cache miss. So if the peer
   /// is just falling asleep it may miss the frame, and `confirm` must follow soon.
   void post(ByteView head, ByteView body) {

@@ -14,9 +14,7 @@ struct StoredOrder {
   uint64_t rounds_size = 0;
   std::vector<std::array<uint64_t, 2>> codes;  ///< By piece, its offset in those and its size.
   uint32_t boxes = 1;                          ///< That share it.
-  uint64_t sheet_offset = 0;
-  uint64_t sheet_size = 0;  ///< 0 if they have none.
-  SG_FIELDS(order, rounds_offset, rounds_size, codes, boxes, sheet_offset, sheet_size)
+  SG_FIELDS(order, rounds_offset, rounds_size, codes, boxes)
 };
 
 std::span<CodePiece> pieces_of(Order& order) {
@@ -73,13 +71,6 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
   for (Order& order : orders) {
     const uint32_t boxes = next.boxes = order.boxes();
     if (boxes > 1) {
-      SG_CHECK(orders.size() == 1);
-      stored.sheet = store.reserve(AnswerSheet::size_for(boxes, rounds.size));
-      if (stored.sheet) {
-        AnswerSheet(store.writable(*stored.sheet), boxes).clear();
-        next.sheet_offset = stored.sheet->offset;
-        next.sheet_size = stored.sheet->size;
-      }
       // A box reaches its rounds by the headers of the blocks before them in their piece, a cache miss each.
       constexpr uint32_t kPieces = 24;
       std::vector<CodePiece>& input = std::get<BoxParcel>(order.work).parcel.input;
@@ -100,21 +91,18 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
 
 void StoredOrders::release(OrderStore& store) const {
   if (rounds) store.release(*rounds);
-  if (sheet) store.release(*sheet);
   for (size_t box = 0; box < orders.size(); box++) {
     if (box == 0 || orders[box].offset != orders[box - 1].offset) store.release(orders[box]);
   }
 }
 
-LoadedOrder load_order(const OrderStore& store, const OrderPlace& place, uint32_t index) {
+Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t index) {
   auto stored = unpack_own<StoredOrder>(store.read(place).view());
   const Blob rounds = store.read({stored.rounds_offset, stored.rounds_size});
   for (size_t piece = 0; const auto [offset, size] : stored.codes)
     pieces_of(stored.order)[piece++].code = rounds.slice(offset, size);
   if (stored.boxes > 1) std::get<BoxParcel>(stored.order.work).box += index;
-  if (stored.sheet_size == 0) return {std::move(stored.order)};
-  return {std::move(stored.order),
-          AnswerSheet(store.writable({stored.sheet_offset, stored.sheet_size}), stored.boxes)};
+  return std::move(stored.order);
 }
 
 }  // namespace seamgrid::pool

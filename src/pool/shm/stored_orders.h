@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/shm/answer_sheet.h"
+#include "pool/messages.h"
 #include "pool/shm/order_store.h"
 
 namespace seamgrid::pool {
@@ -9,8 +9,7 @@ namespace seamgrid::pool {
 /// units decode them in place.
 struct StoredOrders {
   std::optional<OrderPlace> rounds;
-  std::vector<OrderPlace> orders;   ///< By box. Those that share an order lie together.
-  std::optional<OrderPlace> sheet;  ///< For boxes that share an order, if there was room.
+  std::vector<OrderPlace> orders;  ///< By box. Those that share an order lie together.
 
   /// Once all are answered.
   void release(OrderStore& store) const;
@@ -18,11 +17,7 @@ struct StoredOrders {
 
 StoredOrders store_orders(std::vector<Order> orders, OrderStore& store);
 
-struct LoadedOrder {
-  Order order;
-  std::optional<AnswerSheet> sheet;
-};
 /// The order for the box at `index` in `StoredOrders::orders`. It is valid until it is answered.
-LoadedOrder load_order(const OrderStore& store, const OrderPlace& place, uint32_t index);
+Order load_order(const OrderStore& store, const OrderPlace& place, uint32_t index);
 
 }  // namespace seamgrid::pool

@@ -31,7 +31,7 @@ TEST(StoredOrders, KeepsOverlappingRoundsOnceAndGivesEachBoxItsOwn) {
     const StoredOrders stored = store_orders(orders, store);
     EXPECT_EQ(stored.rounds.value().size, 80 * scale);
     for (size_t i = 0; i < orders.size(); i++)
-      EXPECT_TRUE(pack(load_order(store, stored.orders[i], i).order) == pack(orders[i]));
+      EXPECT_TRUE(pack(load_order(store, stored.orders[i], i)) == pack(orders[i]));
   }
 }
 
@@ -51,7 +51,7 @@ TEST(StoredOrders, GivesEachBoxOfASharedOrderItsNumberAndAnyOfTheRounds) {
       store_orders({Order{.work = BoxParcel{.parcel = parcel, .boxes = kBoxes}}}, store);
   ASSERT_EQ(stored.orders.size(), kBoxes);
   for (uint32_t box = 0; box < kBoxes; box++) {
-    const Order order = load_order(store, stored.orders[box], box).order;
+    const Order order = load_order(store, stored.orders[box], box);
     EXPECT_EQ(order.box(), box);
     const Round first = kSkipped + 7 * box;
     RoundLists own;
@@ -68,8 +68,7 @@ TEST(StoredOrders, LoadsAWindowOfMoreBatchesThanAMessageMayHave) {
   Parcel parcel;
   parcel.input.assign(Unpacker::kMaxItems / 2 + 1, {.rounds = 1, .code = numbered_bytes(1)});
   const StoredOrders stored = store_orders({Order{.work = parcel}}, store);
-  EXPECT_EQ(std::get<Parcel>(load_order(store, stored.orders[0], 0).order.work).input.size(),
-            parcel.input.size());
+  EXPECT_EQ(std::get<Parcel>(load_order(store, stored.orders[0], 0).work).input.size(), parcel.input.size());
 }
 
 }  // namespace

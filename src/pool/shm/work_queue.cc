@@ -1,13 +1,6 @@
 #include "pool/shm/work_queue.h"
 
-#include "pool/shm/cache_lines.h"
-
 namespace seamgrid::pool {
-
-void WorkQueue::warm_up(Ticket first, size_t entries) const {
-  // Workers poll the first.
-  for (size_t index = 1; index < entries; index++) fetch_for_writing(&entry(first + index));
-}
 
 void WorkQueue::push(Ticket first, std::span<const OrderPlace> gang) {
   // The first comes last, so that a worker that sees it sees them all.

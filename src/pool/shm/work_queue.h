@@ -32,8 +32,6 @@ class WorkQueue {
   /// The tickets from `first` on must be the next ones, and the gangs that they overwrite wholly taken or
   /// withdrawn.
   void push(Ticket first, std::span<const OrderPlace> gang);
-  /// Makes a `push` of so many entries quick.
-  void warm_up(Ticket first, size_t entries) const;
   /// False if a worker has taken it.
   bool withdraw(Ticket ticket) { return close(ticket, kWithdrawn); }
 

@@ -70,9 +70,8 @@ bool Worker::run_next_order() {
     const std::optional<WorkQueue::Taken> taken = queue->take(id_);
     if (!taken) continue;
     meter_.start();
-    auto [order, sheet] = load_order(orders_, taken->order, taken->index);
+    Order order = load_order(orders_, taken->order, taken->index);
     const BoxIndex box = order.box();
-    if (sheet) sheet->warm_up(box);
     if (placement_) placement_->take();
     attempt_ = order.attempt;
     budget_ = backplane_.class_of(id_) == WorkerClass::kPrompt ? budget_of(order) : std::nullopt;
@@ -89,11 +88,7 @@ bool Worker::run_next_order() {
     answer.unit = id_;
     meter_.stop(answer);
     if (backplane_.class_of(id_) == WorkerClass::kBulk) answer.starved_ns = 0;  // It is meant to give way.
-    // The pool must hear of a mishap at once, since the other boxes may be waiting for this one.
-    using enum AnswerSheet::Written;
-    const auto written = sheet && answer.outcome ? sheet->write(answer, frame_) : kNothing;
-    if (written == kNothing) tell_pool(std::move(answer));
-    if (written == kLast) links_.link(Backplane::kPoolSource)->ring();
+    tell_pool(std::move(answer));
     if (spin_ != Duration::zero()) idle_since_ = Clock::now();
     return true;
   }
