@@ -88,8 +88,20 @@ By the same draw, half the late share would leave 3 of the first three rows' 31 
 
 ## What a stop leaves
 
-`wide-night`'s stop is **not mended,** and wasn't run again at full size. With all 120 streams at 0.12 of their rates, on four cores of a shared Xeon, we traced the pool. The stop brought about a core-second of work, with the patch below.
-Two windows took a quarter of it: one had no leg yet, and the other's last leg ran twice.
+A sweep ends all its windows at once. We traced the pools of `wide-night` at full size, on three nodes of ten units and a Zen 3 whose 32 threads behave like 16 cores. The stop brought 0.93 s of work, with up to 0.39 on one node.
+So ten units need about 40 ms at best. A third of it was in 20 windows that had no leg, mostly because their scouts would be a third of the window. Another third was in last legs that took grids, and so waited in the queue.
 
-`experiments/fewer-repeats-and-shorter-stops.patch` starts a slow stream's legs sooner, shortens a stream's last batch, and counts urgent work in the wait that narrows grids.
-Together they took the lag after the stop from 226 to 59 ms at the median, and from 369 to 298 at worst. That is one run each, on a machine whose other load changed, so it isn't in the product.
+Legs were 12 ms long, or twice their scouts, though most scouts take under a tenth of that. These are single runs of 10 s, with two seeds. A miss is a stream whose p99 is over 50 ms.
+
+| Legs | Work at the stop, s | Last correction, ms | Misses | Units' ns a defect | On grids |
+|---|---|---|---|---|---|
+| 12 ms | 0.93 | 89 | 18 | 92 | 53% |
+| 12 ms; no grid for speed while work waits | 1.00 | 82 | 18 | 95 | 52% |
+| **4 ms or four scouts,** with that | 0.79 | 74 | 10 | 89 | 34% |
+| 2.5 ms or four scouts; no grid for speed. Another seed. | 0.73 | 61 | 6 | 96 | 28% |
+| 1.5 ms or three scouts. That seed. | 0.72 | 73 | 12 | 100 | 18% |
+
+Legs of 4 ms cost no more than those of 12, since most now fit one unit. Shorter ones cost more and leave hardly less. Making a leg wait at most 100 ms for rounds (`experiments/fewer-repeats-and-shorter-stops.patch`) would pay for a scout ten times a second on every stream, and wasn't taken.
+
+A last leg now also takes one unit if it costs less than twice the queue's wait, since one unit's order may pass the queue and a grid's may not. That wasn't timed by itself.
+With both, two runs of 20 s had 17 and 3 misses, and their last corrections took 90 and 66 ms. Three runs of 12 s before had 12, 19 and 27 misses, and 63 to 85 ms. **So the stop still makes some corrections late, and a short run doesn't hold.**

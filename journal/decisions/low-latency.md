@@ -79,3 +79,18 @@ Decoding takes 1.16 with no disk at all, and its busiest unit runs for 0.71 of t
 
 `hardware-clock.toml` had a worst lag of 25 to 33 ms in its first 0.2 s, and mostly 6 to 11 in each later tenth. No loop, worker or disk logged a stall then, so cold units are the guess.
 24c7aeed has 4.8 / 11.7 and 4.5 / 12.2 ms in runs of 8 s, and 4.7 / 11.0 in one of 20. Making takes 0.5 / 2.0 of that, and the acknowledgement comes at 2.4 / 4.9.
+
+## Grids only for free units
+
+We traced the pool under `hardware-clock.toml`, on three nodes of ten units and that Zen 3. A window takes 2.0 ms, so the stream keeps two thirds of its node's units busy, and any stall takes twice as long again to work off.
+Its first windows each took the whole pool, since the planner's load is a mean over 100 ms and still showed none. Later, most windows of a batch were cut in two though the others had taken the free units. These are single runs, in ms:
+
+| | 4 s: median, p99 | The first 150 ms, at worst | 20 s: median, p99 | Servers' ns a defect | On grids |
+|---|---|---|---|---|---|
+| Before | 4.3, 26.6 | 34 | 4.0, 11.9 | 82 | 85% |
+| The shared memory is touched at the start | 4.1, 15.0 | 27 | | 79 | 87% |
+| No borrowing | 4.0, 25.1 | 33 | | 82 | 87% |
+| No grids | 4.9, 11.9 | 20 | 4.6, 11.4 | 69 to 73 | 0 |
+| No grid while work waits, and touched memory | 4.8, 11.7 | 18 | 4.7, 10.9 | 75 | 17% |
+
+**Wrong guess:** that the start was late from cold memory. Without grids it is as good untouched. So a window is now cut for speed only for the units that are free at that moment. That costs about 0.5 ms of the median.
