@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import harness
-from harness import Cluster
+from harness import Cluster, MakeReleasesCluster, ReleasesCluster
 
 Run = Callable[..., subprocess.CompletedProcess[str]]
 
@@ -38,6 +38,22 @@ def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
         cluster = Cluster(tmp_path / f"cluster{len(clusters)}")
         clusters.append(cluster)
         cluster.up("--nodes", nodes, *flags)
+        return cluster
+
+    yield make
+    for cluster in clusters:
+        cluster.destroy()
+
+
+@pytest.fixture
+def releases_cluster(tmp_path: Path) -> Iterator[MakeReleasesCluster]:
+    """Starts clusters of earlier releases, as in `releases_cluster(COMMIT, 3, "--tls")`."""
+    clusters: list[Cluster] = []
+
+    def make(commit: str, nodes: int = 1, *flags: object) -> ReleasesCluster:
+        cluster = ReleasesCluster(tmp_path / f"old{len(clusters)}", commit)
+        clusters.append(cluster)
+        cluster.old_up("--nodes", nodes, *flags)
         return cluster
 
     yield make

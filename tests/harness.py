@@ -151,6 +151,32 @@ class Cluster:
         kill(self.node(node_id)["pid"])
 
 
+class ReleasesCluster(Cluster):
+    """A local cluster that an earlier release has started."""
+
+    def __init__(self, directory: Path, commit: str) -> None:
+        super().__init__(directory)
+        self.program = release(commit) / "build" / "seamgrid"
+        self.python = release(commit) / ".venv" / "bin" / "python"
+
+    def old_up(self, *flags: object) -> None:
+        words = [self.program, "up", "--dir", self.directory, "--units", 1, *flags]
+        subprocess.run(list(map(str, words)), check=True, timeout=600)
+
+    def old_run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        words = list(map(str, [self.program, *arguments, "--cluster", self.file]))
+        return subprocess.run(words, capture_output=True, text=True, timeout=600, check=check)
+
+    def upgrade(self) -> None:
+        """All nodes at once, as from a release before 0.4.0."""
+        self.down()
+        self.up("--units", 1)
+        wait_until(lambda: self.status()["cluster_version"] == 6)
+
+
+MakeReleasesCluster = Callable[..., ReleasesCluster]
+
+
 def bring_in(cluster: Cluster, node: int, *verb: object) -> None:
     """Runs `machine add` or `machine replace`, and starts the new node while that waits."""
     words = [PROGRAM, "machine", *verb, "--id", node, "--address", free_address(), "--cluster", cluster.file]

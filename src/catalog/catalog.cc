@@ -79,8 +79,8 @@ bool Catalog::revokes(const std::string& serial) const {
 }
 
 bool Catalog::should_record(const RevokedMachine& used) const {
-  return version >= ClusterVersion::k5 && members.contains(used.node) && !used.serial.empty() &&
-         !revokes(used.serial) && std::ranges::count(used_certificates, used) == 0;
+  return members.contains(used.node) && !used.serial.empty() && !revokes(used.serial) &&
+         std::ranges::count(used_certificates, used) == 0;
 }
 
 UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {

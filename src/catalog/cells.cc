@@ -8,10 +8,6 @@
 
 namespace seamgrid {
 
-Cells::Cells(const Catalog& catalog, size_t size)
-    : Cells(catalog.members, size,
-            catalog.version >= ClusterVersion::k3 ? Topology(catalog.members) : Topology()) {}
-
 Cells::Cells(const std::map<NodeId, Member>& members, size_t size, Topology topology)
     : size_(size), topology_(std::move(topology)) {
   std::vector<NodeId> working;

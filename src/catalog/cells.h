@@ -15,8 +15,7 @@ class Cells {
   /// With a `size` of 0 there is one cell.
   Cells(const std::map<NodeId, Member>& members, size_t size, Topology topology);
   Cells(const std::map<NodeId, Member>& members, size_t size) : Cells(members, size, Topology(members)) {}
-  /// Earlier programs know no topology, so it is flat before cluster version 3.
-  Cells(const Catalog& catalog, size_t size);
+  Cells(const Catalog& catalog, size_t size) : Cells(catalog.members, size) {}
 
   /// At least 1.
   size_t count() const { return cells_.size(); }

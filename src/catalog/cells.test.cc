@@ -43,12 +43,10 @@ TEST(Cells, NeighboursAreMutualFewAndIncludeTheCell) {
   EXPECT_THAT(neighbours_of(3, members_up_to(30), 0), SizeIs(30));
 }
 
-TEST(Cells, TakeOneMachineOfEachRackOnceEveryNodeKnowsRacks) {
-  Catalog catalog{.members = members_up_to(18), .version = ClusterVersion::k2};
+TEST(Cells, TakeOneMachineOfEachRack) {
+  Catalog catalog{.members = members_up_to(18)};
   for (auto& [id, member] : catalog.members)
     std::tie(member.host, member.rack) = std::pair(std::to_string(id), std::to_string(id / 3));
-  EXPECT_THAT(Cells(catalog, 5)[1], ElementsAre(5, 6, 7, 8, 9));
-  catalog.version = ClusterVersion::k3;
   const Cells cells(catalog, 5);
   ASSERT_EQ(cells.count(), 3);
   EXPECT_THAT(cells[1], ElementsAre(1, 4, 7, 10, 13, 16));

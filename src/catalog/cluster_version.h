@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace seamgrid {
 
@@ -18,5 +19,14 @@ enum class ClusterVersion : uint32_t {
 
 /// The newest that this program understands.
 constexpr ClusterVersion kProgramVersion = ClusterVersion::k6;
+/// No older program is served or believed, so the catalog of an older cluster is read as being of this
+/// version.
+constexpr ClusterVersion kOldestProgram = ClusterVersion::k5;
+
+constexpr std::string_view kCallerIsTooOld =
+    "this program is from before release 0.4.0, and the cluster is newer; upgrade it, and if it is a node, "
+    "stop every older node first";
+constexpr std::string_view kNodeIsTooOld =
+    "the node runs a release before 0.4.0; stop every node, and then start them all with this release";
 
 }  // namespace seamgrid

@@ -7,7 +7,7 @@ namespace seamgrid {
 
 void convert_stored(ClusterMetadata& metadata) {
   if (metadata.identity == 0) metadata.identity = checksum(bytes_of(metadata.founding)) | 1;
-  metadata.version = std::max(metadata.version, ClusterVersion::k2);
+  metadata.version = std::max(metadata.version, kOldestProgram);
   metadata.last_deleted.clear();
 }
 

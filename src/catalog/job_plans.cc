@@ -127,7 +127,7 @@ struct JobPlanner {
     if (job.runs.size() >= kMostRuns) throw Error("a job has at most {} runs; submit another", kMostRuns);
     const JobRun& run = add.run;
     for (const JobFile* file : {&run.plan, &run.curves}) check_file(*file);
-    check_file(run.devices, catalog.version >= ClusterVersion::k4);
+    check_file(run.devices, /*may_have_models=*/true);
     if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
     job.runs.push_back({.tag = run.tag,
                         .streams = run.streams,
@@ -222,7 +222,7 @@ struct JobPlanner {
       run.result = advance.result;
       run.shots = advance.shots;
       run.usage = advance.usage;
-      run.counts_splitting = catalog.version >= ClusterVersion::k5;
+      run.counts_splitting = true;
       if (advance.to == RunState::kFailed)
         run.failure = fmt::format("{:.{}}", advance.failure, kLongestFailure);
     }

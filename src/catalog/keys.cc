@@ -53,7 +53,7 @@ EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, C
   const ClusterMetadata first{.founding = random_name(),
                               .version = version,
                               .most_voters = most_voters,
-                              .has_all_former_members = version >= ClusterVersion::k5};
+                              .has_all_former_members = true};
   EtcdTransaction transaction;
   transaction.writes.push_back({metadata(), write_record(first, version)});
   for (auto [id, member] : members) {

@@ -46,17 +46,11 @@ void plan_undoing_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
   edit.put(staying);
 }
 
-void check_rack(const std::string& rack, const Catalog& catalog) {
-  check_rack_name(rack);
-  if (catalog.version < ClusterVersion::k3)
-    throw Error("the cluster takes racks only once all its nodes are upgraded");
-}
-
 void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit) {
   const Catalog& catalog = *edit.catalog();
   for (const auto& [id, rack] : racks) {  // Before any write, which a refusal would not take back.
     if (!catalog.members.contains(id)) throw Error("the cluster has no node {}", id);
-    check_rack(rack, catalog);
+    check_rack_name(rack);
   }
   for (const auto& [id, rack] : racks) {
     Member member = catalog.members.at(id);

@@ -9,8 +9,6 @@ namespace seamgrid {
 
 void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit);
 
-/// Throws `Error` for a bad name, or before cluster version 3.
-void check_rack(const std::string& rack, const Catalog& catalog);
 /// Puts these members in these racks.
 void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit);
 /// The racks that a starting node takes from its cluster file: those that the catalog lacks. So one restart

@@ -127,7 +127,7 @@ struct ChangePlanner {
   }
 
   void operator()(const RegisterNode& change) const {
-    if (!change.member.rack.empty()) check_rack(change.member.rack, catalog);
+    if (!change.member.rack.empty()) check_rack_name(change.member.rack);
     for (const auto& [id, other] : catalog.members) {
       const bool same_id = id == change.member.id;
       const bool same_address = other.address() == change.member.address();

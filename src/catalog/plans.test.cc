@@ -444,15 +444,14 @@ TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
     changed.version = version;
     catalog_.replace(std::move(changed));
   };
-  set_version(ClusterVersion::k2);
+  set_version(ClusterVersion::k5);
   create_under(1);
-  create_under(2);
-  EXPECT_THAT([&] { create_under(3); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
-  set_version(ClusterVersion::k3);
-  create_under(3);
-  EXPECT_THAT([&] { create_under(2, 3); }, ThrowsMessage<Error>(HasSubstr(R"("ensemble" only once all)")));
-  set_version(ClusterVersion::k4);
-  create_under(2, 3);
+  create_under(7);
+  EXPECT_THAT([&] { create_under(8); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
+  EXPECT_THAT([&] { create_under(2, 4); }, ThrowsMessage<Error>(HasSubstr(R"("matching" only once all)")));
+  set_version(ClusterVersion::k6);
+  create_under(8);
+  create_under(2, 4);
   EXPECT_THAT(catalog_->streams, SizeIs(4));
 }
 
@@ -518,7 +517,7 @@ TEST_F(Plans, RaiseTheVersionOnlyForAllMembersAndKeepWhatWasCounted) {
   auto stream = before.begin();
   change(DeleteStreams{{{(stream++)->first, 10}}});
   run([](CatalogEdit& edit) { plan_upgrade({0, 1, 7}, edit); });
-  EXPECT_EQ(catalog_->version, ClusterVersion::k2);
+  EXPECT_EQ(catalog_->version, kOldestProgram);
   run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
   EXPECT_EQ(catalog_->version, kProgramVersion);
   change(DeleteStreams{{{(stream++)->first, 5}}});

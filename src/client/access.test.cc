@@ -56,7 +56,7 @@ struct Access : testing::Test {
     return reason;
   }
   std::string rejection_of(const wire::ToNode& message) const {
-    return rejection_of_frames({pack(wire::ToNode(wire::Hello{bob.name, 0})), pack(message)});
+    return rejection_of_frames({pack(wire::ToNode(wire::Hello{bob.name, 0}.as_sent())), pack(message)});
   }
 
   void expect_ada_unharmed() {
@@ -95,17 +95,17 @@ TEST_F(Access, OnlyTheOwnerAndTheAdministratorTouchAStream) {
 
 TEST_F(Access, AUserCannotPassAsANodeOrSendNonsense) {
   EXPECT_THAT(rejection_of(roundlog::PeerMessage(roundlog::Fetch{id})), HasSubstr("only a node"));
-  EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Hello{bob.name, 0, 1}))}),
+  EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Hello{bob.name, 0, 1}.as_sent()))}),
               HasSubstr("only a node"));
-  EXPECT_THAT(
-      rejection_of_frames({pack(wire::ToNode(wire::Hello{.cluster = bob.name, .borrows_units = true}))}),
-      HasSubstr("only a node"));
+  EXPECT_THAT(rejection_of_frames(
+                  {pack(wire::ToNode(wire::Hello{.cluster = bob.name, .borrows_units = true}.as_sent()))}),
+              HasSubstr("only a node"));
   for (const std::optional<NodeId> from : {std::optional<NodeId>(), std::optional<NodeId>(0)}) {
     const wire::Hello hello{.cluster = bob.name, .from = from, .is_generator = true};
-    EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(hello))}), HasSubstr("only a node"));
+    EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(hello.as_sent()))}), HasSubstr("only a node"));
   }
   EXPECT_THAT(rejection_of(wire::JobMail{}), HasSubstr("only a generator"));
-  EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Hello{"another", 0}))}),
+  EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Hello{"another", 0}.as_sent()))}),
               HasSubstr("cluster file"));
   EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Locate{id}))}), HasSubstr("Hello"));
   EXPECT_THAT(rejection_of_frames({Bytes{0xC1, 2, 3}}), HasSubstr("malformed"));

@@ -73,7 +73,7 @@ TEST_F(MissingModel, ASubscriptionWaitsLongerForAModelThanForTheCatalog) {
   };
   const auto connection = connect_to(io, admin.cluster().node(kLacking).address(), nullptr);
   connection->start({.on_frame = on_frame, .on_closed = [](const std::string&) {}});
-  connection->send(wire::encode<wire::ToNode>(wire::Hello{admin.cluster().name, kLacking}));
+  connection->send(wire::encode<wire::ToNode>(wire::Hello{admin.cluster().name, kLacking}.as_sent()));
   for (const StreamId id : {known, kUnknown})
     connection->send(wire::encode<wire::ToNode>(
         wire::Subscribe{.stream = id, .subscription = 1, .token = record().token}));

@@ -13,7 +13,7 @@ class StoredStream {
       : client_(std::move(client)), name_(std::move(name)) {}
 
   std::optional<StreamRecord> find(const Timeout& timeout = {Clock::now(), Client::kCatalogTimeout}) const;
-  /// As a node knows it after looking for the stream. An earlier release's says `k1`.
+  /// As a node knows it after looking for the stream.
   ClusterVersion cluster_version(const Timeout& timeout) const;
   /// See `Client::check_stream`.
   bool check(const std::function<void(const wire::Glance&)>& check) const;

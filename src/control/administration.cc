@@ -333,12 +333,7 @@ void Administration::see_off(NodeId id) const {
     log_warning("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
                 id, CredentialFiles{cluster_.credentials}.node(id).string());
   }
-  for (const std::string& serial : serials) {
-    if (change(RemoveNode{.id = id, .certificate = serial}).revokes(serial)) continue;
-    log_warning(
-        "node {0}'s certificate isn't revoked; run `machine remove {0}` again once all nodes are upgraded",
-        id);
-  }
+  for (const std::string& serial : serials) change(RemoveNode{.id = id, .certificate = serial});
   wait_for("the voters to close its connections", [&] { return !status().voters_are_restarting(); });
 }
 

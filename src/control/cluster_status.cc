@@ -284,7 +284,7 @@ bool ClusterStatus::has_left_etcd(NodeId id, uint64_t removed_by) const {
   const auto sees_it_unfinished = [&](const Answer<NodeStatus>& node) {
     if (!node.reply) return false;
     if (node.reply->etcd_members > catalog.voters_among(nodes.size())) return true;
-    const std::vector<NodeId>& voters = node.reply->etcd.voters;  // Earlier releases name none.
+    const std::vector<NodeId>& voters = node.reply->etcd.voters;
     return node.reply->etcd.serving && !voters.empty() &&
            (std::ranges::count(voters, id) != 0 || voters.size() != node.reply->etcd_members ||
             voters.size() < catalog.voters_among(able) || std::ranges::any_of(voters, is_learning));
@@ -330,22 +330,6 @@ bool has_heard(const ClusterFile& cluster, NodeId id, const NodeStatus& node, No
          std::ranges::binary_search(Cells(node.catalog, cluster.replicas).neighbours_of(id), other);
 }
 
-void refuse_unproven_answers(const ClusterFile& cluster, ClusterStatus& status) {
-  for (auto& [id, answer] : status.nodes) {
-    if (!answer.reply || answer.reply->node || !status.catalog.members.at(id).draining) continue;
-    const auto vouches = [&, newcomer = id](const auto& other) {
-      const std::optional<NodeStatus>& node = other.second.reply;
-      return other.first != newcomer && node && has_heard(cluster, other.first, *node, newcomer);
-    };
-    if (std::ranges::any_of(status.nodes, vouches)) continue;
-    answer = {
-        .failure = fmt::format("a node of release 0.2.0 answers at the address of node {}, but no other has "
-                               "heard it under that id; if it is a removed machine, stop it",
-                               id),
-        .refused = true};
-  }
-}
-
 void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers) {
   for (auto& [id, answer] : answers) {
     if (const NodeId found = answer.reply ? answer.reply->node.value_or(id) : id; found != id)
@@ -381,7 +365,6 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
   refuse_other_nodes_answers(status.nodes);
   if (const bool is_settled = best.first; is_settled)
     ask_at_present_addresses(status, asked, client, request, timeout);
-  refuse_unproven_answers(cluster, status);
   status.behind = nodes_behind_on_moves(status);
   const OwedEntries owed(status);
   status.behind.merge(nodes_lacking_entries(status, owed, client, std::move(asked), timeout));

@@ -77,11 +77,6 @@ enum class CatalogCopies : uint8_t {
 /// Whether the node has heard `other` since it started, on the port for rounds, which checks ids.
 bool has_heard(const ClusterFile& cluster, NodeId id, const NodeStatus& node, NodeId other);
 
-/// Release 0.2.0 doesn't say which node answers, so a removed one could pass for a newcomer at its address.
-/// The answer of a member that takes no streams yet becomes a failure, unless another has heard it under its
-/// id.
-void refuse_unproven_answers(const ClusterFile& cluster, ClusterStatus& status);
-
 /// An answer from another node than the one that was asked becomes a failure.
 void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers);
 

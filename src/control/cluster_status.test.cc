@@ -23,24 +23,6 @@ TEST(ClusterStatus, ShowsANodeWhoseCatalogForkedWithinOneTerm) {
   EXPECT_THAT(status.problem(1), testing::HasSubstr("seamgrid recover"));
 }
 
-TEST(ClusterStatus, TakesANodeThatGivesNoIdForANewcomerOnlyOnceANeighbourHasHeardIt) {
-  const auto is_taken = [](NodeId witness, uint32_t replicas) {
-    ClusterStatus status;
-    for (NodeId id = 0; id < 11; ++id) status.catalog.members[id] = {.id = id, .draining = id == 9};
-    for (NodeId id = 0; id < 11; ++id) {
-      status.nodes[id].reply = NodeStatus{.settled = true, .catalog = status.catalog};
-      if (id == witness) status.nodes[id].reply->etcd.compared_with = {9};
-    }
-    refuse_unproven_answers({.replicas = replicas}, status);
-    EXPECT_TRUE(status.healthy(0));
-    return status.healthy(9);
-  };
-  EXPECT_FALSE(is_taken(9, 0));
-  EXPECT_TRUE(is_taken(0, 0));
-  EXPECT_FALSE(is_taken(0, 5)) << "it lists every node of another cell";
-  EXPECT_TRUE(is_taken(8, 5));
-}
-
 TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
   const Catalog catalog{.revision = 2000, .members = {{0, {0}}}, .identity = 7};
   ClusterStatus status{.catalog = catalog};

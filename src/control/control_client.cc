@@ -39,6 +39,10 @@ std::string ControlClient::Link::post(const ControlRequest& request, Duration ti
   return std::move(reply.body);
 }
 
+void ControlClient::Link::check_release(const EtcdReport& report) {
+  if (report.program < kOldestProgram) throw Error("{}", kNodeIsTooOld);
+}
+
 std::map<NodeId, EtcdReport> ControlClient::survey(const std::map<NodeId, Member>& nodes) const {
   std::map<NodeId, EtcdReport> reports;
   for (auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, std::chrono::seconds(1))) {

@@ -38,11 +38,16 @@ class ControlClient {
     /// As `ControlClient::ask`.
     template <class Reply, class Request>
     Reply ask(const Request& request, Duration timeout) {
-      return unpack<Reply>(bytes_of(post({cluster_, request, known_nodes_, cluster_id_}, timeout)));
+      auto reply = unpack<Reply>(bytes_of(post({cluster_, request, known_nodes_, cluster_id_}, timeout)));
+      if constexpr (std::is_same_v<Reply, EtcdReport>) check_release(reply);
+      if constexpr (std::is_same_v<Reply, NodeStatus>) check_release(reply.etcd);
+      return reply;
     }
 
    private:
     std::string post(const ControlRequest& request, Duration timeout);
+    /// Every caller asks for a report or a status first. So a node that is too old counts as refusing it.
+    static void check_release(const EtcdReport& report);
 
     std::string cluster_;
     uint32_t known_nodes_;

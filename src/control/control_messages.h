@@ -76,8 +76,9 @@ struct ControlRequest {
   std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest,
                AskWrites, FoundCluster>
       body;
-  uint32_t known_nodes = 0;  ///< How many the caller's cluster file has. Releases before 0.4.0 don't say.
-  uint64_t cluster_id = 0;   ///< That of the caller's cluster file, or 0.
+  uint32_t known_nodes =
+      0;  ///< How many the caller's cluster file has. It is 0 from a program that is too old.
+  uint64_t cluster_id = 0;  ///< That of the caller's cluster file, or 0.
   SG_FIELDS(cluster, body, known_nodes, cluster_id)
 };
 
@@ -98,7 +99,7 @@ struct NodeStatus {
   int64_t certificate_expiry = 0;
   /// The nodes with which it should be in touch, and isn't.
   std::vector<NodeId> unreached;
-  /// Which node this is. Release 0.2.0 doesn't say.
+  /// Which node this is.
   std::optional<NodeId> node;
   /// The ids in the cluster file with which it was started.
   std::vector<NodeId> listed;

@@ -325,8 +325,7 @@ class ControlPlane::State {
 
   /// Once in a run, since the file is read only then.
   void tell_racks() {
-    if (!has_read_catalog_ || catalog_->version < ClusterVersion::k3 || std::exchange(tells_racks_, true))
-      return;
+    if (!has_read_catalog_ || std::exchange(tells_racks_, true)) return;
     if (racks_to_tell(cluster_, self_, *catalog_).empty()) return;
     const auto plan = [this](const PlanContext&, CatalogEdit& edit) {
       plan_racks(racks_to_tell(cluster_, self_, *edit.catalog()), edit);

@@ -26,6 +26,13 @@ bool changes_administrator(const CatalogChange& change) {
   return revoked != nullptr && revoked->name == kAdministratorName;
 }
 
+ControlRequest request_in(const HttpRequest& http) {
+  auto request = unpack<ControlRequest>(bytes_of(http.body));
+  if (request.known_nodes != 0) return request;
+  log_refusal("an older program", kCallerIsTooOld);  // Not all of them print it.
+  throw Error("{}", kCallerIsTooOld);
+}
+
 }  // namespace
 
 ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend backend)
@@ -74,13 +81,13 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   }
   const std::string& name = http.peer_name;
   if (backend_.is_awaited_node && backend_.is_awaited_node(name)) {
-    const auto request = unpack<ControlRequest>(bytes_of(http.body));
+    const ControlRequest request = request_in(http);
     if (request.cluster == cluster_.name && std::holds_alternative<EtcdReportRequest>(request.body))
       return pack(backend_.etcd_report());
   }
   const bool has_read_catalog = backend_.has_read_catalog();
   const Caller caller = backend_.identify(name);
-  const auto request = unpack<ControlRequest>(bytes_of(http.body));
+  const ControlRequest request = request_in(http);
   if (request.cluster != cluster_.name) throw Unavailable("it belongs to cluster \"{}\"", cluster_.name);
 
   if (const auto* wanted = std::get_if<EtcdReportRequest>(&request.body)) {

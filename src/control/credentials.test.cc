@@ -91,14 +91,15 @@ TEST_F(Credentials, AUserCannotPassAsANode) {
 TEST_F(Credentials, SurveysShareAHandshakeUntilACertificateIsRefused) {
   const Member& node = cluster_.file.node(0);
   const TlsContext tls = node_tls(cluster_.file, 0);
-  const HttpServer server({node.host, node.control_port},
-                          {.tls = tls,
-                           .most_connections = 1,
-                           .knows = [](const std::string&) { return true; },
-                           .longest_body = [](const std::string&) { return 1000; }},
-                          [](const HttpRequest&) {
-                            return HttpReply{200, std::string(text_of(pack(EtcdReport{})))};
-                          });
+  const HttpServer server(
+      {node.host, node.control_port},
+      {.tls = tls,
+       .most_connections = 1,
+       .knows = [](const std::string&) { return true; },
+       .longest_body = [](const std::string&) { return 1000; }},
+      [](const HttpRequest&) {
+        return HttpReply{200, std::string(text_of(pack(EtcdReport{.program = kProgramVersion})))};
+      });
   const TlsIdentity caller = node_identity(cluster_.file, 1);
   const ControlClient client(cluster_.file, caller);
   Surveyor surveyor(client, 30s);

@@ -37,7 +37,7 @@ class Version1Catalog : public testing::Test {
 
 TEST_F(Version1Catalog, OpensWholeAndGainsTheSameIdentitiesFromDiskAndFromEtcd) {
   const Catalog saved = DataDirectory(node_.path(), cluster_, 0).load_catalog();
-  EXPECT_EQ(saved.version, ClusterVersion::k2);
+  EXPECT_EQ(saved.version, kOldestProgram);
   EXPECT_NE(saved.identity, 0);
   EXPECT_EQ(saved.members, cluster_.members());
   EXPECT_EQ(saved.limits_of("ada", {}).streams, 7);

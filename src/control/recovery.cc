@@ -480,10 +480,8 @@ bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status
 bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
                              std::map<NodeId, Answer<NodeStatus>> unknown) {
   refuse_other_nodes_answers(unknown);
-  // One that still runs release 0.2.0, which doesn't give its id, was left out of the upgrade.
   const auto is_successor = [&](const auto& node) {
-    return node.second.reply && node.second.reply->node &&
-           may_be_later_than(status.catalog, node.first, *node.second.reply);
+    return node.second.reply && may_be_later_than(status.catalog, node.first, *node.second.reply);
   };
   return std::ranges::any_of(unknown, is_successor) && awaits_unnamed_machine(file, status);
 }

@@ -190,7 +190,6 @@ TEST(Recovery, PutsNoRemovedMachineInAMembersPlace) {
   const ClusterFile file{.nodes = {{0}, {1}, {3}}};
   std::map<NodeId, Answer<NodeStatus>> unknown;
   unknown[3].reply = NodeStatus{.etcd = {.program = kProgramVersion}};
-  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown)) << "it runs release 0.2.0";
   unknown[3].reply->node = 3;
   const auto keeps_the_member = [&](ClusterStatus copy) {
     return rebuild_from(file, copy, unknown, 10'000).catalog.members.contains(2);

@@ -29,7 +29,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"needed_because", why_needed},
           {"streams_catching_up", node.report.streams_catching_up},
           {"journal_bytes", if_known(node.report.journal_bytes)},
-          {"free_disk_bytes", node.etcd.program >= ClusterVersion::k2 ? Json(node.free_disk_bytes) : Json()},
+          {"free_disk_bytes", node.free_disk_bytes},
           {"disk_bytes_a_day", node.disk_bytes_a_day ? Json(*node.disk_bytes_a_day) : Json()},
           {"certificate_expires",
            node.certificate_expiry != 0 ? Json(date_text(node.certificate_expiry)) : Json()},

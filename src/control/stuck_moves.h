@@ -22,10 +22,8 @@ class StuckMoves {
     if (gone.empty()) return {};
     std::vector<StreamRecord> stuck;
     for (const auto& [id, stream] : catalog.streams) {
-      // Replicas of an earlier release undo nothing.
-      const bool acts =
-          std::ranges::count(stream.replicas, self_) != 0 || catalog.version < ClusterVersion::k5;
-      if (acts && is_stopped_by_move(stream, gone)) stuck.push_back(stream);
+      if (std::ranges::count(stream.replicas, self_) != 0 && is_stopped_by_move(stream, gone))
+        stuck.push_back(stream);
     }
     return stuck;
   }

@@ -9,11 +9,6 @@ namespace {
 
 using Topic = GeneratorLinks::Topic;
 
-bool is_split(const std::shared_ptr<const PlannedRun>& run) {
-  return std::ranges::any_of(run->points,
-                             [](const PlannedRun::Point& point) { return point.split.has_value(); });
-}
-
 Member own_member(const GeneratorSetup& setup) { return ClusterFile{.nodes = setup.nodes}.node(setup.self); }
 
 }  // namespace
@@ -30,22 +25,15 @@ JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machin
                        run->second.share->on_stripe_mail(from, mail);
                    }),
       taker_(self_, setup.replicas, loop_, links_),
-      follower_(
-          self_, loop_, links_,
-          {.report = [this](const Visit& visit) { return report(visit); },
-           .on_lease =
-               [this](const RangeLease& lease) {
-                 if (runs_.contains(lease.run) && loader_[lease.run].devices)
-                   loader_[lease.run].devices->count(lease);
-               },
-           .take_results = [this] { return machine_.take_results(); },
-           .on_counts = std::bind_front(&JobGenerator::on_counts, this),
-           // An earlier one would wait for runs that it can't be given, and leave successors out of a result.
-           .may_hold =
-               [this](const Visit& visit) {
-                 return visit.split_method == kSplitMethod ||
-                        std::ranges::none_of(state().runs | std::views::values, is_split);
-               }}),
+      follower_(self_, loop_, links_,
+                {.report = [this](const Visit& visit) { return report(visit); },
+                 .on_lease =
+                     [this](const RangeLease& lease) {
+                       if (runs_.contains(lease.run) && loader_[lease.run].devices)
+                         loader_[lease.run].devices->count(lease);
+                     },
+                 .take_results = [this] { return machine_.take_results(); },
+                 .on_counts = std::bind_front(&JobGenerator::on_counts, this)}),
       election_(self_, loop_, links_, machine, loop_.now() + Policy::Ms(setup.lead_after_ms)),
       timer_(loop_.make_timer([this] { tick(); })) {
   links_.listen(Topic::kHost, {.on_mail = [this](NodeId from, ByteView mail) {

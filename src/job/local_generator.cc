@@ -91,9 +91,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
     return control_.ask<Catalog>(cluster_.node(self_), CatalogChange(NoChange{}), LeadPolicy::kChangeTimeout);
   }
   JobFile save_result(const std::map<NodeId, Member>& nodes, RunTag run, ByteView result) override {
-    const auto head = control_.ask<Catalog>(
-        cluster_.node(self_), CatalogChange(NoChange{.without_streams = true}), LeadPolicy::kChangeTimeout);
-    JobFileUpload upload(control_, nodes, run, /*nodes_copy=*/head.version >= ClusterVersion::k4);
+    JobFileUpload upload(control_, nodes, run, /*nodes_copy=*/true);
     upload.append(result);
     return upload.finish();
   }

@@ -171,10 +171,10 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
     stripe_within_limits(/*chooses=*/false);
     log_warning("streams that need several machines each get one, since with substreams {}", error.what());
   }
-  if (plan.needs() > std::max(before.catalog.version, ClusterVersion::k2))
+  if (plan.needs() > before.catalog.version)
     throw Error(
-        "some nodes are too old to save failed shots, split, postselect, compare rules, go on from "
-        "results or count a clock in a file's stated rounds; upgrade them all, or use `seamgrid sweep`");
+        "some nodes are too old to go on from results or "
+        "count a clock in a file's stated rounds; upgrade them all, or use `seamgrid sweep`");
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
@@ -194,7 +194,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   }
 
   const std::map<NodeId, Member> keepers = first_keepers(cluster.client(), before);
-  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), keepers, before.catalog.version,
+  run.devices = upload_devices(devices, run.tag, plan, cluster.client(), keepers,
                                [&](const std::string& line) { status.show(line); });
   JobFileUpload upload(cluster.client(), keepers, run.tag);
   upload.append(bytes_of(write_record(plan, plan.needs())));

@@ -124,7 +124,7 @@ std::vector<LenderAddress> Peers::lenders(const std::vector<NodeId>& neighbours)
   std::vector<LenderAddress> lenders;
   for (const NodeId id : ring) {
     const wire::Hello hello{.cluster = cluster_name_, .to = id, .from = self_, .borrows_units = true};
-    lenders.push_back({members_.at(id).address(), tls_, pack(wire::ToNode(hello))});
+    lenders.push_back({members_.at(id).address(), tls_, pack(wire::ToNode(hello.as_sent()))});
   }
   return lenders;
 }

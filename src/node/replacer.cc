@@ -31,13 +31,11 @@ struct Replacer::Review {
     return 2 * size_t(std::ranges::count_if(stream.replicas, stays)) > stream.replicas.size();
   }
 
-  /// Streams are spread evenly by their first replica, so all nodes share the work. Earlier programs go by
-  /// id.
+  /// Streams are spread evenly by their first replica, so all nodes share the work.
   bool acts_for(const StreamRecord& stream) const {
     auto lively = stream.replicas | std::views::filter([&](NodeId node) { return is_lively(node); });
     SG_CHECK(!lively.empty());  // This node is one.
-    const NodeId first = catalog->version >= ClusterVersion::k3 ? lively.front() : std::ranges::min(lively);
-    return first == replacer.self_ && can_spare(stream, std::nullopt);
+    return lively.front() == replacer.self_ && can_spare(stream, std::nullopt);
   }
 
   void consider(const StreamRecord& stream) {
@@ -63,8 +61,8 @@ struct Replacer::Review {
 
 void Replacer::follow(const Catalog& catalog, const std::vector<StreamId>& changed) {
   if (replicas_ == 0) return;
-  if (catalog.members != members_ || catalog.version != version_) {
-    std::tie(members_, version_) = std::tie(catalog.members, catalog.version);
+  if (catalog.members != members_) {
+    members_ = catalog.members;
     cells_ = Cells(catalog, replicas_);
     least_crowding_.clear();
     for (const StreamId id : std::set(own_)) classify(catalog, id);

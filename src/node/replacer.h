@@ -38,7 +38,6 @@ class Replacer {
   const Duration dead_after_;
   // As of the last `follow`.
   std::map<NodeId, Member> members_;
-  ClusterVersion version_ = ClusterVersion::k1;
   Cells cells_{members_, 0};
   std::map<size_t, Crowding> least_crowding_;  ///< Those worked out so far.
   std::set<StreamId> own_;                     ///< Invariant: exactly those whose `replicas` has this node.

@@ -233,6 +233,7 @@ const CallingNode& Session::calling_node() const {
 void Session::handle(const wire::Hello& hello) {
   const std::string& certified = channel_.connection()->peer_name();
   if (parts_.turns_clients_away() && !is_a_nodes(certified)) return channel_.close();
+  if (!hello.known_nodes) throw Error("{}", kCallerIsTooOld);
   // An empty node can't yet say whose it will be.
   if (hello.cluster_id != 0 && parts_.control.catalog().identity == 0) return channel_.close();
   is_stranger_ =
@@ -245,7 +246,7 @@ void Session::handle(const wire::Hello& hello) {
   }
   if (!hello.from && !hello.borrows_units) {
     check_is_callers_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.directory(),
-                             {hello.cluster_id, hello.known_nodes});
+                             {hello.cluster_id, *hello.known_nodes});
     check_is_files_cluster(parts_.control.catalog(), parts_.cluster, parts_.control.directory());
   }
   if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||

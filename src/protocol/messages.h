@@ -36,18 +36,24 @@ struct Hello {
   std::string client;
   /// A node's own, if it knows it. A machine that has left may still run, after its id has gone to another.
   std::string address;
-  /// The caller is that node's generator. It sends `JobMail` only after `GeneratorPresence`, which a node of
-  /// an earlier release never sends.
+  /// The caller is that node's generator. It sends `JobMail` only after `GeneratorPresence`.
   bool is_generator = false;
-  uint32_t known_nodes = 0;  ///< How many a client takes the cluster to have.
-  uint64_t cluster_id = 0;   ///< That of a client's cluster file, or 0.
+  /// How many a client takes the cluster to have. Only a program that is too old leaves it out.
+  std::optional<uint32_t> known_nodes;
+  uint64_t cluster_id = 0;  ///< That of a client's cluster file, or 0.
   SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator, known_nodes, cluster_id)
+
+  Hello as_sent() const {
+    Hello sent = *this;
+    sent.known_nodes = known_nodes.value_or(0);
+    return sent;
+  }
 };
 
 /// The answer to Hello. It comes again when the members change.
 struct Welcome {
   std::vector<Member> members;
-  // The node's, and its catalog's. Releases before 0.4.0 say neither.
+  // The node's, and its catalog's. A program that is too old says neither.
   ClusterVersion program = ClusterVersion::k4;
   ClusterVersion version = ClusterVersion::k1;
   SG_FIELDS(members, program, version)

@@ -24,7 +24,7 @@ ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& option
   connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },
                       .on_closed = [this](const std::string& reason) { fail(reason); }});
   FrameQueue frames;  // It shares the model's bytes, so the loop copies none.
-  wire::encode<wire::ToNode>(options.hello, frames);
+  wire::encode<wire::ToNode>(options.hello.as_sent(), frames);
   if (auto* const put = std::get_if<wire::PutModel>(&request)) {
     while (put->bytes.size() > wire::kModelPieceBytes) {
       const Blob piece = wire::take_piece(put->bytes);

@@ -82,7 +82,7 @@ void NodeLink::dial(Time now) {
   connection_ = network_.connect(address_);
   connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },
                       .on_closed = [this](const std::string& reason) { hang_up(reason); }});
-  send(wire::encode<wire::ToNode>(hello_));
+  send(wire::encode<wire::ToNode>(hello_.as_sent()));
 }
 
 void NodeLink::on_frame(ByteView frame) {
@@ -91,6 +91,9 @@ void NodeLink::on_frame(ByteView frame) {
 
 void NodeLink::receive(wire::FromNode& message) {
   last_heard_ = handlers_.now();
+  if (const auto* welcome = std::get_if<wire::Welcome>(&message);
+      welcome && welcome->program < kOldestProgram)
+    message = wire::Rejected{std::string(kNodeIsTooOld)};
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) {
     note_rejection(rejected->reason);
     return hang_up(rejected->reason);

@@ -18,7 +18,7 @@ struct SimulatedSubscription : testing::Test {
     connection = network->connect(Wires::address_of(0));
     connection->start(
         {.on_frame = [](ByteView) {}, .on_closed = [](const std::string& why) { FAIL() << why; }});
-    send(wire::Hello{cluster.file.name, 0});
+    send(wire::Hello{cluster.file.name, 0}.as_sent());
   }
   ~SimulatedSubscription() override { reader->end(); }
 

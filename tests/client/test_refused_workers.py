@@ -1,15 +1,13 @@
 """`multiprocessing` workers whose streams are full."""
 
 import signal
-import subprocess
 import textwrap
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable
 
 import pytest
 
 from client.test_python_clients import run_script
-from harness import PROGRAM, Cluster, release
+from harness import PROGRAM, Cluster
 
 START = """
 import multiprocessing, numpy as np, os, pytest, seamgrid as sg, signal, stim, sys, threading, time
@@ -58,22 +56,14 @@ def test_a_refused_call_leaves_nothing_for_the_next_producer(run: Run) -> None:
     assert returned == saved != "0"
 
 
-@pytest.fixture
-def run_without_grants(tmp_path: Path) -> Iterator[Run]:
-    cluster, program = Cluster(tmp_path), release("c689fd7a") / "build/seamgrid"
-    try:
-        subprocess.run([program, "up", "--dir", tmp_path, "--nodes", "1", "--units", "1"], check=True)
-        cluster.run("user", "limit", "default", "--unread_mib", 1)
-        yield lambda script: run_script(START + textwrap.dedent(script), cluster.file).stdout
-    finally:
-        cluster.destroy()
-
-
-def test_a_call_to_nodes_without_grants_says_that_it_was_taken(run_without_grants: Run) -> None:
-    said = run_without_grants("""
+def test_a_call_that_got_no_grant_says_that_it_was_taken(run: Run) -> None:
+    said = run(
+        """
         def work():
             device = cluster.open_device("own", wide, when_full="raise", soft_readout=True)
             append = lambda: device.append_measurements(bits, flip_probabilities=chances)
+            os.kill(node, signal.SIGSTOP)  # For far longer than a client waits for a grant.
+            threading.Timer(15, os.kill, (node, signal.SIGCONT)).start()
             pytest.raises(TimeoutError, append).match("were taken.*Don't repeat")
             assert device.position == (len(bits), 0)
             pytest.raises(sg.BacklogFull, append)
@@ -82,12 +72,16 @@ def test_a_call_to_nodes_without_grants_says_that_it_was_taken(run_without_grant
                     device.read(0.1)
             os.kill(os.getpid(), signal.SIGTERM)
 
+        import json, subprocess
+        status = subprocess.check_output([PROGRAM, "status", "--json", "--cluster", sys.argv[1]])
+        node = json.loads(status)["nodes"][0]["pid"]
         wide = stim.Circuit.generated(
             "repetition_code:memory", distance=501, rounds=3, before_measure_flip_probability=0.01)
         bits = np.zeros((6000, wide.num_measurements), bool)
         chances = np.random.default_rng(1).random(bits.shape, np.float32) / 4
-        print(in_a_worker(work), cluster.open_device("own", wide, soft_readout=True).position.shot)
-    """)
+        print(in_a_worker(work, 200), cluster.open_device("own", wide, soft_readout=True).position.shot)
+    """.replace("PROGRAM", repr(str(PROGRAM)))
+    )
     assert said == f"{-signal.SIGTERM} 6000\n"
 
 

@@ -199,7 +199,8 @@ def test_a_consumer_that_hides_its_waiting_meets_the_bound(cluster: Cluster) -> 
     model = stim.DetectorErrorModel("".join(f"error(0.1) D{bit} L0\n" for bit in range(48)))
     producer = sg.Cluster(cluster.file).open_producer("stream", model)
     name = tomllib.loads(cluster.file.read_text())["name"].encode()
-    hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0]]
+    hello = b"\x92\x00\x98\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0, ...
+    hello += b"\xc0\xc2\xa0\xa0\xc2\x01"  # ... nil, false, "", "", false, 1]]
     find = b"\x92\x02\x92\x01\x92\x01\x92\xa0\xa6stream"  # [2, [1, [1, ["", "stream"]]]]
     host, port = cluster.node(0)["address"].split(":")
     with socket.create_connection((host, int(port)), 120) as node:

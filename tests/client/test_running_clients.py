@@ -15,7 +15,7 @@ import stim
 
 import seamgrid
 from client.test_python_clients import memory
-from harness import Cluster, bring_in, kill, release
+from harness import Cluster, MakeReleasesCluster, bring_in, kill
 
 
 def test_new_loops_and_forked_children_know_the_new_machines(make_cluster: Callable[..., Cluster]) -> None:
@@ -102,18 +102,22 @@ def test_a_seal_that_is_saved_needs_no_wait(cluster_file: Path) -> None:
     assert producer.position == seamgrid.Position(1, 0, 3)
 
 
-def test_a_python_cursor_of_f6cc9c6_in_mid_shot_opens_whole(make_cluster: Callable[..., Cluster]) -> None:
+def test_a_python_cursor_of_f6cc9c6_in_mid_shot_opens_whole(releases_cluster: MakeReleasesCluster) -> None:
     """Its bytes are those of a C++ consumer's 64-bit tally of 1, so only the caller knows whose it is."""
-    nodes, circuit = make_cluster(1, "--units", 1), memory(rounds=200)
-    client = seamgrid.Cluster(nodes.file)
-    producer = client.open_producer("q", circuit, core=64)
-    producer.append(np.zeros(producer.model.first_detector(100), bool))
+    nodes, circuit = releases_cluster("f6cc9c6"), memory(rounds=200)
     script = f"""
-import seamgrid
-with seamgrid.Cluster({str(nodes.file)!r}).open_consumer("q") as consumer:
+import numpy, seamgrid, stim
+client = seamgrid.Cluster({str(nodes.file)!r})
+producer = client.open_producer("q", {circuit!r}, core=64)
+producer.append(numpy.zeros(producer.model.first_detector(100), bool))
+producer.flush(120)
+with client.open_consumer("q") as consumer:
     consumer.confirm(consumer.read(120), bytes(5))
 """
-    subprocess.run([release("f6cc9c6") / ".venv" / "bin" / "python", "-c", script], check=True)
+    subprocess.run([nodes.python, "-c", script], check=True)
+    nodes.upgrade()
+    client = seamgrid.Cluster(nodes.file)
+    producer = client.open_producer("q", circuit, core=64)
     producer.append_shots(np.zeros((1, circuit.num_detectors), bool))
     producer.close(120)
     consumer = client.open_consumer("q", cursor_by_python=True)

@@ -22,7 +22,8 @@ TIMEOUT = 120
 
 def welcomed(user: Cluster, node: dict) -> SSLSocket | None:
     name = tomllib.loads(user.file.read_text())["name"].encode()
-    hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + bytes([node["id"]])  # [0, [name, id]]
+    hello = b"\x92\x00\x98\xd9" + bytes([len(name)]) + name + bytes([node["id"]])  # [0, [name, id, ...
+    hello += b"\xc0\xc2\xa0\xa0\xc2\x01"  # ... nil, false, "", "", false, 1]]
     caller = connect(node["address"], 0, user.directory / "credentials/client.pem")
     with suppress(OSError), caller.makefile("rb") as replies:
         caller.sendall(opening(hello))

@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 import stim
 
-import harness
 import seamgrid as sg
 from device_circuits import echoed_repetition_code, surface_code
 from devices.test_soft_readout import unreset_repetition_code
+from harness import MakeReleasesCluster
 
 CHECKS = np.eye(24, 25, dtype=np.uint8) + np.eye(24, 25, 1, dtype=np.uint8)
 ERRORS = np.random.default_rng(1).random((500, 25)) < 0.05
@@ -42,14 +42,18 @@ def test_a_check_matrixs_model_streams_its_syndromes(cluster_file: Path, weights
     assert np.array_equal(predictions_of(client, name), ERRORS)
 
 
-def test_a_stream_of_c689fd7a_resumes_though_its_matrix_has_parallel_columns(cluster_file: Path) -> None:
-    client, name, checks = sg.Cluster(cluster_file), uuid.uuid4().hex, np.hstack([CHECKS, CHECKS[:, :1]])
+def test_a_stream_of_c689fd7a_resumes_though_its_matrix_has_parallel_columns(
+    releases_cluster: MakeReleasesCluster,
+) -> None:
+    nodes, name, checks = releases_cluster("c689fd7a"), uuid.uuid4().hex, np.hstack([CHECKS, CHECKS[:, :1]])
     script = f"""
 import seamgrid as sg
 model = sg.Decoder({checks.tolist()}).model
-sg.Cluster({str(cluster_file)!r}).open_producer({name!r}, model).append_shots({PADDED[:10].tolist()})
+sg.Cluster({str(nodes.file)!r}).open_producer({name!r}, model).append_shots({PADDED[:10].tolist()})
 """
-    subprocess.run([harness.release("c689fd7a") / ".venv" / "bin" / "python", "-c", script], check=True)
+    subprocess.run([nodes.python, "-c", script], check=True)
+    nodes.upgrade()
+    client = sg.Cluster(nodes.file)
     producer = client.open_producer(name, sg.Decoder(checks).model)
     producer.append(SYNDROMES[10:100])
     producer.append_shots(np.packbits(SYNDROMES[100:], axis=1, bitorder="little"), bit_packed=True)

@@ -9,7 +9,7 @@ import pymatching
 import pytest
 import stim
 
-import harness
+from harness import MakeReleasesCluster
 from seamgrid import Cluster, Decoder, Device
 
 DATA, CHECKS, P = range(0, 10, 2), range(1, 9, 2), 0.002
@@ -69,20 +69,20 @@ def test_so_is_a_leak_beside_an_unreset_ancilla(cluster_file: Path, on_cluster: 
     assert np.array_equal([each.prediction for each in device if each.completes_shot], own[:100])
 
 
-def test_a_stream_of_c689fd7a_keeps_its_edges(cluster_file: Path) -> None:
+def test_a_stream_of_c689fd7a_keeps_its_edges(releases_cluster: MakeReleasesCluster) -> None:
+    nodes = releases_cluster("c689fd7a")
     circuit, name = memory(200, list(CHECKS), flip=0.5), uuid.uuid4().hex
     events = circuit.compile_detector_sampler(seed=1).sample(20)
     script = f"""
 import seamgrid, stim
 circuit, events = {circuit!r}, {events.tolist()}
-seamgrid.Cluster({str(cluster_file)!r}).open_producer({name!r}, circuit).append_shots(events)
+seamgrid.Cluster({str(nodes.file)!r}).open_producer({name!r}, circuit).append_shots(events)
 decoder = seamgrid.Decoder(circuit)
 print(sorted(edge for row in events for edge in decoder.decode_to_edges_array(row).tolist()))
 """
-    said = subprocess.check_output(
-        [harness.release("c689fd7a") / ".venv/bin/python"], input=script, text=True
-    )
-    client, decoder = Cluster(cluster_file), Decoder(circuit)
+    said = subprocess.check_output([nodes.python], input=script, text=True)
+    nodes.upgrade()
+    client, decoder = Cluster(nodes.file), Decoder(circuit)
     producer = client.open_producer(name, circuit)
     producer.append_shots(events[producer.position.shot :])
     producer.close(120)

@@ -16,10 +16,8 @@ import stim
 
 import seamgrid
 from device_circuits import check_updates, echoed_repetition_code, raw_observables, surface_code
-from harness import ROOT, Cluster
-from program import lattice_surgery
+from harness import ROOT, Cluster, MakeReleasesCluster
 from seamgrid.circuits import modular_memory
-from upgrades.test_renewal_before_an_upgrade import release
 
 # It kills itself after `life` measurements. Its state is a running hash of all its edges and answers.
 DEVICE = """
@@ -195,24 +193,15 @@ assert interrupts
     subprocess.run([sys.executable, "-c", script], cwd=ROOT / "tests", timeout=300, check=True)
 
 
-def test_in_mid_upgrade_devices_work_and_programs_are_refused(tmp_path: Path) -> None:
-    nodes, circuit = Cluster(tmp_path / "cluster"), surface_code(3, 200)
+def test_a_device_goes_on_in_mid_upgrade(releases_cluster: MakeReleasesCluster) -> None:
+    nodes, circuit = releases_cluster("c5f07634", 3), surface_code(3, 200)
     record = circuit.compile_sampler(seed=1).sample(5)
-    program = seamgrid.Program(lattice_surgery.blocks(3, 0.001, 0.01), after=lattice_surgery.AFTER)
-    try:
-        release("up", "--dir", nodes.directory, "--units", 1)
-        with seamgrid.Cluster(nodes.file).open_device("q1", circuit) as device:
-            device.append_measurements(record.ravel()[: 1609 + 800])
-            updates = [device.read(60)]
-        with pytest.raises(seamgrid.Error, match="only once one of its replicas is upgraded"):
-            seamgrid.Cluster(nodes.file).open_device("q1", circuit)
-        nodes.kill(2)
-        nodes.up("--only", 2)
-        with pytest.raises(seamgrid.Error, match="version 5"):
-            seamgrid.Cluster(nodes.file).open_program("run", program)
-        device = seamgrid.Cluster(nodes.file).open_device("q1", circuit)
-        device.append_measurements(record.ravel()[1609 + 800 :], at=(1, 800))
-        device.close()
-        check_updates([*updates, *device], circuit, record, device.model)
-    finally:
-        nodes.destroy()
+    with seamgrid.Cluster(nodes.file).open_device("q1", circuit) as device:
+        device.append_measurements(record.ravel()[: 1609 + 800])
+        updates = [device.read(60)]
+    nodes.kill(2)
+    nodes.up("--only", 2)
+    device = seamgrid.Cluster(nodes.file).open_device("q1", circuit)
+    device.append_measurements(record.ravel()[1609 + 800 :], at=(1, 800))
+    device.close()
+    check_updates([*updates, *device], circuit, record, device.model)

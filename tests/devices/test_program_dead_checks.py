@@ -9,7 +9,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import Cluster, release
+from harness import Cluster, MakeReleasesCluster
 
 AFTER = {"start": ["idle"], "idle": ["idle", "end"]}
 
@@ -99,8 +99,8 @@ def test_new_noise_on_a_cluster_decodes_alike_and_is_deleted(
 
 
 @pytest.mark.parametrize("core", [None, 3000])
-def test_a_run_of_c689fd7a_keeps_its_edges(make_cluster: Callable[..., Cluster], core: int | None) -> None:
-    nodes, blocks = make_cluster(1, "--units", 1), blocks_of(0.45)
+def test_a_run_of_c689fd7a_keeps_its_edges(releases_cluster: MakeReleasesCluster, core: int | None) -> None:
+    nodes, blocks = releases_cluster("c689fd7a"), blocks_of(0.45)
     bits = circuit_of(blocks).compile_sampler(seed=1).sample(20)
     script = f"""
 import seamgrid, stim
@@ -114,7 +114,8 @@ for run in seamgrid.Cluster({str(nodes.file)!r}).open_program("old", program), p
 run.close()
 print(sorted(edge for update in run for edge in update.edges.tolist()))
 """
-    said = subprocess.check_output([release("c689fd7a") / ".venv/bin/python"], input=script, text=True)
+    said = subprocess.check_output([nodes.python], input=script, text=True)
+    nodes.upgrade()
     program = sg.Program(blocks, after=AFTER, core=core)
     stored = edges_of(sg.Cluster(nodes.file).open_program("old", program, is_same_program=True), bits[:0])
     assert said == f"{stored}\n" != f"{edges_of(program.open(), bits)}\n"

@@ -11,7 +11,7 @@ import stim
 
 import seamgrid
 from devices.test_device_reopening import TIMEOUT, append, check
-from harness import release
+from harness import MakeReleasesCluster
 
 TEXTS = {
     "start": "MPP Z0*Z1 Z1*Z2" + check(0, 2) * 2 + "OBSERVABLE_INCLUDE(1) rec[-1]",
@@ -46,10 +46,21 @@ class Stream:
         client = seamgrid.Cluster(self.file)
         return client.open_program(self.name, self.program, is_same_program=self.needs_word)
 
-    def run_old_release(self, path: list[str], ending: str) -> None:
+    @classmethod
+    def of_old_release(
+        cls,
+        releases_cluster: MakeReleasesCluster,
+        path: list[str],
+        ending: str,
+        texts: dict[str, str] = TEXTS,
+    ) -> "Stream":
+        nodes = releases_cluster("c689fd7a")
+        self = cls(nodes.file, texts)
         self.needs_word = path[-1] == "end" or "seal" in ending  # A shot under way tells its program.
         given = json.dumps([str(self.file), self.name, self.texts, AFTER, path, ending])
-        subprocess.run([release("c689fd7a") / ".venv/bin/python", "-c", OLD_RUN, given], check=True)
+        subprocess.run([nodes.python, "-c", OLD_RUN, given], check=True)
+        nodes.upgrade()
+        return self
 
     def answers(self, observable: int) -> set[bool | str]:
         """Of one run that reads up to the answer, and of the next, which has only the cursor."""
@@ -68,28 +79,25 @@ class Stream:
         return found
 
 
-def test_an_old_seal_hides_no_block(cluster_file: Path) -> None:
-    stream = Stream(cluster_file)
-    stream.run_old_release([*ONE_PEEK, "peek"], "run.seal()")
+def test_an_old_seal_hides_no_block(releases_cluster: MakeReleasesCluster) -> None:
+    stream = Stream.of_old_release(releases_cluster, [*ONE_PEEK, "peek"], "run.seal()")
     assert (stream.answers(0), stream.answers(1)) == ({"no record"}, {False})
     with stream.open() as run:
         append(run, BLOCKS, *ONE_PEEK)
     assert stream.answers(0) == {False}
 
 
-def test_an_old_whole_shot_keeps_its_outcomes(cluster_file: Path) -> None:
-    stream = Stream(cluster_file)
-    stream.run_old_release([*ONE_PEEK, "end"], "")
+def test_an_old_whole_shot_keeps_its_outcomes(releases_cluster: MakeReleasesCluster) -> None:
+    stream = Stream.of_old_release(releases_cluster, [*ONE_PEEK, "end"], "")
     assert stream.answers(0) == {False}
 
 
 @pytest.mark.parametrize(("last", "rounds"), [([], 40), (["end"], 99)])
 def test_a_block_that_the_old_release_read_past_isnt_denied(
-    cluster_file: Path, last: list[str], rounds: int
+    releases_cluster: MakeReleasesCluster, last: list[str], rounds: int
 ) -> None:
-    stream = Stream(cluster_file)
     reading = f"while (update := run.read()).round + update.rounds < {rounds}: pass\nrun.confirm(b'')"
-    stream.run_old_release(ONE_PEEK + last, reading)
+    stream = Stream.of_old_release(releases_cluster, ONE_PEEK + last, reading)
     assert stream.answers(0) == {"no record"}
 
 
@@ -106,11 +114,10 @@ def test_a_producers_seal_hides_no_saved_block(
     assert (stream.answers(0), stream.answers(1)) == ({expected}, {False})
 
 
-def test_an_old_outcome_that_lacked_a_flip_isnt_given_again(cluster_file: Path) -> None:
+def test_an_old_outcome_that_lacked_a_flip_isnt_given_again(releases_cluster: MakeReleasesCluster) -> None:
     peek = "MPAD(1) 0 \n OBSERVABLE_INCLUDE(0) rec[-1]" + check(0, 3) + check(0, 2) * 99 + "MPAD 0"
-    stream = Stream(cluster_file, TEXTS | {"peek": peek})
     reading = "while all(each.observable != 0 for each in run.read().outcomes): pass\nrun.confirm(b'')"
-    stream.run_old_release(ONE_PEEK[:3], reading)
+    stream = Stream.of_old_release(releases_cluster, ONE_PEEK[:3], reading, TEXTS | {"peek": peek})
     assert stream.answers(0) == {"sealed"}
 
 

@@ -12,7 +12,7 @@ import stim
 import seamgrid as sg
 from decode.test_circuit_meaning import tossed_memory
 from devices.test_soft_readout import unreset_repetition_code
-from harness import release
+from harness import MakeReleasesCluster
 from seamgrid.circuits import modular_memory
 
 ROUND = "X_ERROR(0.01) 0 1 \n MZZ(0.01) 0 1 \n DETECTOR(0, 0) rec[-1] rec[-2] \n SHIFT_COORDS(0, 1) \n"
@@ -39,21 +39,23 @@ def test_a_bare_length_resumes_only_a_stream_that_has_it(
 
 @pytest.mark.parametrize(("length", "reopened"), [(40, 40), (11, 11), (40, None)])
 def test_a_device_of_c689fd7a_with_a_rec_across_its_loop_opens(
-    cluster_file: Path, length: int, reopened: int | None
+    releases_cluster: MakeReleasesCluster, length: int, reopened: int | None
 ) -> None:
+    nodes = releases_cluster("c689fd7a")
     circuit, longer = (tossed_memory(rounds, "OBSERVABLE_INCLUDE(0) {}") for rounds in (10, length))
     name, bits = uuid.uuid4().hex, longer.compile_sampler(seed=1).sample(20)
     script = f"""
 import seamgrid, stim
-client = seamgrid.Cluster({str(cluster_file)!r})
+client = seamgrid.Cluster({str(nodes.file)!r})
 with client.open_device({name!r}, {circuit!r}, rounds_per_shot={length}) as old:
     old.append_measurements({bits.tolist()})
     old.append_measurements({bits[0, : 41 * bool(reopened)].tolist()})
     old.read(120)
     old.confirm(b"tally")
 """
-    subprocess.run([release("c689fd7a") / ".venv" / "bin" / "python", "-c", script], check=True)
-    device = sg.Cluster(cluster_file).open_device(name, circuit, rounds_per_shot=reopened)
+    subprocess.run([nodes.python, "-c", script], check=True)
+    nodes.upgrade()
+    device = sg.Cluster(nodes.file).open_device(name, circuit, rounds_per_shot=reopened)
     assert (device.position, device.state) == ((20, 41 * bool(reopened)), b"tally")
     if reopened:
         with pytest.raises(sg.Error, match="reach across"):

@@ -13,6 +13,7 @@ import stim
 
 import harness
 from devices.test_soft_circuits import with_readout
+from harness import MakeReleasesCluster
 from seamgrid import Cluster, Decoder, Device, Error
 from soft_readout import noisy_memory
 
@@ -107,19 +108,21 @@ def test_a_dead_ancilla_costs_no_distance() -> None:
     assert own <= 1.3 * theirs + 5
 
 
-def test_a_dead_checks_stream_of_c689fd7a_keeps_its_edges(cluster_file: Path) -> None:
+def test_a_dead_checks_stream_of_c689fd7a_keeps_its_edges(releases_cluster: MakeReleasesCluster) -> None:
+    nodes = releases_cluster("c689fd7a")
     circuit = stim.Circuit(str(noisy_memory(3, 0.01, 0.01, 200)).replace("MR", "X_ERROR(0.5) 9 \n MR"))
     events, old, new = circuit.compile_detector_sampler(seed=1).sample(1), uuid.uuid4().hex, uuid.uuid4().hex
     script = f"""
 import seamgrid, stim
 circuit, events = {circuit!r}, {events.tolist()}
-seamgrid.Cluster({str(cluster_file)!r}).open_producer({old!r}, circuit).append_shots(events)
+seamgrid.Cluster({str(nodes.file)!r}).open_producer({old!r}, circuit).append_shots(events)
 print(seamgrid.Decoder(circuit).decode_to_edges_array(events[0]).tolist())
 """
-    said = subprocess.check_output([harness.release("c689fd7a") / ".venv/bin/python", "-c", script])
+    said = subprocess.check_output([nodes.python, "-c", script])
+    nodes.upgrade()
     wanted = {old: json.loads(said), new: Decoder(circuit).decode_to_edges_array(events[0]).tolist()}
     assert sorted(wanted[old]) != sorted(wanted[new])
-    client = Cluster(cluster_file)
+    client = Cluster(nodes.file)
     for name, edges in wanted.items():
         producer = client.open_producer(name, circuit)
         producer.append_shots(events[producer.position.shot :])

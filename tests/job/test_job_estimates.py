@@ -1,9 +1,11 @@
 """Work that costs far more than its estimate ends, or is refused, and holds up nobody else."""
 
+import json
 import os
 import resource
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +15,7 @@ import pytest
 import seamgrid as sg
 from client.test_room import noisy_model
 from disks.test_catalog_disks import MakeCluster
-from harness import Cluster, is_running, release, wait_until
+from harness import Cluster, MakeReleasesCluster, is_running, wait_until
 from jobs import Job, generators_of, peak_mib
 from sweeping import SMALL, Sweep
 
@@ -127,13 +129,21 @@ def test_a_job_that_fits_waits_for_the_room_of_one_that_goes_on(
 
 
 def test_a_run_keeps_the_room_that_an_earlier_release_gave_it(
-    make_cluster: MakeCluster, tmp_path: Path
+    releases_cluster: MakeReleasesCluster, tmp_path: Path
 ) -> None:
-    cluster = make_cluster(1)
-    cluster.run("user", "limit", "default", "--unread_mib", 2)
-    workload = Sweep(tmp_path, {**WHOLE_SHOTS, "count": 2, "max_shots": 2}).workload
-    words = [release("c689fd7a") / "build/seamgrid", "submit", workload, "--cluster", cluster.file]
-    cluster.run("job", "wait", subprocess.check_output(words, text=True).split()[-1])
+    cluster = releases_cluster("c689fd7a")
+    cluster.old_run("user", "limit", "default", "--unread_mib", 2)
+    workload = Sweep(tmp_path, {**WHOLE_SHOTS, "count": 2}, seconds=3600).workload
+    job = cluster.old_run("submit", workload).stdout.split()[-1]
+    cluster.upgrade()
+
+    def counted() -> int:
+        shown = json.loads(cluster.run("job", "show", job, "--json").stdout)
+        assert shown["state"] != "failed", shown["failure"]
+        return sum(point["shots"] or 0 for point in shown["points"])
+
+    for _ in range(2):  # The first rise may be what was counted before.
+        wait_until(partial(lambda before: counted() > before, counted()))
 
 
 def test_gaps_that_fall_behind_show_as_lag(make_cluster: MakeCluster, tmp_path: Path) -> None:

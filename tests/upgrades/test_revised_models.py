@@ -16,6 +16,7 @@ from decode.test_circuit_meaning import AFTER, CHECKS, repetition_blocks
 from decode.test_equivalent_circuits import Code
 from device_circuits import events_of
 from devices.test_soft_circuits import twin_codes
+from harness import MakeReleasesCluster
 from renumbered_circuits import with_heralds_last
 from soft_readout import noisy_memory
 
@@ -48,12 +49,14 @@ def test_its_text_resumes_its_stream(cluster_file: Path, name: str) -> None:
     assert np.array_equal(np.array(edges)[:, 1:], STORED[f"{name}.ensemble"])
 
 
-def run_in_release(script: str, given: dict) -> str:
-    python = harness.release("c689fd7a") / ".venv" / "bin" / "python"
+def run_and_upgrade(nodes: harness.ReleasesCluster, script: str, given: dict) -> str:
     start = "import json, sys, numpy as np, seamgrid as sg, stim; globals().update(json.load(sys.stdin))\n"
-    return subprocess.check_output(
-        [python, "-I", "-B", "-c", start + script], input=json.dumps(given), text=True, timeout=300
+    words = [nodes.python, "-I", "-B", "-c", start + script]
+    said = subprocess.check_output(
+        words, input=json.dumps({"file": str(nodes.file), **given}), text=True, timeout=300
     )
+    nodes.upgrade()
+    return said
 
 
 LEAVE_DEVICE = """
@@ -77,14 +80,17 @@ DEVICES = {
 
 
 @pytest.mark.parametrize("name", DEVICES)
-def test_a_device_goes_on_in_mid_shot(cluster_file: Path, name: str) -> None:
+def test_a_device_goes_on_in_mid_shot(releases_cluster: MakeReleasesCluster, name: str) -> None:
+    nodes = releases_cluster("c689fd7a")
     make, options = DEVICES[name]
     circuit, stream = make(), uuid.uuid4().hex
     shots = circuit.compile_sampler(seed=1).sample(3)
     bits = shots.ravel()
-    given = {"file": str(cluster_file), "stream": stream, "text": str(circuit), "options": options}
-    first_edges = json.loads(run_in_release(LEAVE_DEVICE, {**given, "bits": bits[: len(bits) // 2].tolist()}))
-    device = sg.Cluster(cluster_file).open_device(stream, circuit, **options)
+    given = {"stream": stream, "text": str(circuit), "options": options}
+    first_edges = json.loads(
+        run_and_upgrade(nodes, LEAVE_DEVICE, {**given, "bits": bits[: len(bits) // 2].tolist()})
+    )
+    device = sg.Cluster(nodes.file).open_device(stream, circuit, **options)
     assert device.position.shot == 1
     rest = bits[shots.shape[1] + device.position.measurement :]
     chances = np.full(shots.shape, 0.1)
@@ -112,14 +118,13 @@ run.flush()
 """
 
 
-def test_a_programs_shot_whose_flips_were_ignored_fails(cluster_file: Path) -> None:
+def test_a_programs_shot_whose_flips_were_ignored_fails(releases_cluster: MakeReleasesCluster) -> None:
     """Qubit 0 flips in each shot's first round. The release read that, and kept no trace of it."""
+    nodes = releases_cluster("c689fd7a")
     blocks, stream = repetition_blocks(CHECKS.format(0) + "OBSERVABLE_INCLUDE(0) Z0"), uuid.uuid4().hex
     texts = {name: str(block) for name, block in blocks.items()}
-    run_in_release(
-        LEAVE_PROGRAM, {"file": str(cluster_file), "stream": stream, "texts": texts, "after": AFTER}
-    )
-    run = sg.Cluster(cluster_file).open_program(stream, sg.Program(blocks, after=AFTER))
+    run_and_upgrade(nodes, LEAVE_PROGRAM, {"stream": stream, "texts": texts, "after": AFTER})
+    run = sg.Cluster(nodes.file).open_program(stream, sg.Program(blocks, after=AFTER))
     for name in ("end", "start", "idle", "end"):
         run.append(name, [0] * 4 * (name == "start") + [1, 0, 0, 0] * (3 if name == "idle" else 1))
     run.close()

@@ -11,7 +11,7 @@ import seamgrid
 from client.test_python_streams import memory
 from devices.test_device_reopening import TIMEOUT, append
 from devices.test_sealed_programs import BLOCKS, ONE_PEEK, Stream
-from harness import release
+from harness import MakeReleasesCluster, release
 
 CONFIRM = """
 import sys, seamgrid
@@ -49,11 +49,13 @@ def test_only_a_doubtful_cursor_fails_its_shot(cluster_file: Path, writer: str) 
     assert all(np.array_equal(each.observables, expected[each.shot]) for each in ends if not each.failed)
 
 
-def test_whole_shots_of_c689fd7a_need_the_callers_word_until_they_are_read(cluster_file: Path) -> None:
-    stream, client = Stream(cluster_file), seamgrid.Cluster(cluster_file)
+def test_whole_shots_of_c689fd7a_need_the_callers_word_until_they_are_read(
+    releases_cluster: MakeReleasesCluster,
+) -> None:
     # The second shot follows one that had ended, so its batch tells nothing even if the first was cut.
     again = "run.flush()\nfor block in path: run.append(block, [0] * blocks[block].num_measurements)"
-    stream.run_old_release(["start", "idle", "end"], again)
+    stream = Stream.of_old_release(releases_cluster, ["start", "idle", "end"], again)
+    client = seamgrid.Cluster(stream.file)
     run = client.open_program(stream.name, stream.program, is_same_program=True)
     append(run, BLOCKS, *ONE_PEEK, "end")
     run.flush(TIMEOUT)

@@ -1,4 +1,4 @@
-"""Clusters and commands of the last two releases, beside those of this one."""
+"""Clusters and commands of the last release, beside those of this one."""
 
 import json
 import subprocess
@@ -35,7 +35,7 @@ def upgrade(cluster: Cluster, node: int) -> None:
     wait_until(lambda: all_serve(cluster))
 
 
-@pytest.mark.parametrize("commit", ["843e18f", "c689fd7a"])
+@pytest.mark.parametrize("commit", ["c5f07634"])
 def test_a_new_clients_streams_and_job_stop_no_upgrade(old_cluster: Cluster, tmp_path: Path) -> None:
     cluster = old_cluster
     upgrade(cluster, 0)
@@ -85,7 +85,7 @@ def test_a_job_goes_on_in_each_mix_of_the_last_release_and_this(old_cluster: Clu
     assert report["delivered"] == report["acknowledged"] > 0
 
 
-@pytest.mark.parametrize("commit", ["843e18f", "c689fd7a"])
+@pytest.mark.parametrize("commit", ["c5f07634"])
 def test_an_older_recover_rebuilds_no_catalog(cluster: Cluster, commit: str) -> None:
     cluster.kill(0)  # So that node 2 must save the rounds.
     write(cluster, "stream", 1)
@@ -94,13 +94,13 @@ def test_an_older_recover_rebuilds_no_catalog(cluster: Cluster, commit: str) -> 
     for node in (0, 1):
         put_back(cluster, node, None)
     start(cluster, 0, 1, 2)
-    assert run_release(commit, "recover", "--yes", "--timeout_s", 5, "--cluster", cluster.file).returncode
-    assert "older than the node" in (cluster.directory / "node2.log").read_text()
+    refused = run_release(commit, "recover", "--yes", "--timeout_s", 5, "--cluster", cluster.file)
+    assert (refused.returncode, "runs a newer program" in refused.stderr) == (1, True), refused
     assert "The catalog is to be rebuilt" in cluster.run("recover", "--yes").stdout
     check(cluster, "stream", 1)
 
 
-@pytest.mark.parametrize("commit", ["843e18f", "c689fd7a"])
+@pytest.mark.parametrize("commit", ["c5f07634"])
 def test_recover_shuts_out_no_member_that_has_yet_to_be_upgraded(old_cluster: Cluster, commit: str) -> None:
     cluster = old_cluster
     version = cluster.status()["cluster_version"]

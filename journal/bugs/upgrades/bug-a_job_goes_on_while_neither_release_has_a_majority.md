@@ -10,4 +10,4 @@ With one node of three upgraded and another dead, a job stays queued. Upgrading 
 But by reading, unlogged counts are then shown from one disk, and fall if the dead node returns and the upgraded one fails. Nor can one vote move a dead holder's streams. So it trades a wait for a loss.
 A sound fix needs the earlier protocol's leases and votes beside today's, which wasn't built.
 
-**Test.** `tests/bugs/open/a_job_goes_on_while_neither_release_has_a_majority.py`.
+**Since then** [that mix is refused](../../decisions/older-programs.md), and its script is gone.

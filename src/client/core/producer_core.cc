@@ -89,13 +89,11 @@ void ProducerCore::on_grant() {
   if (unsettled_.empty() && writer_.expects_hopeless_refusal()) writer_.forget_refusals(core_.loop().now());
 }
 
-Pending ProducerCore::ask_for_notes(Round from, size_t first, Callback<Requests::Response> done) {
-  std::vector<NodeId> nodes = replicas();
-  std::ranges::rotate(nodes, nodes.begin() + first % nodes.size());
+Pending ProducerCore::ask_for_notes(Round from, Callback<Requests::Response> done) {
   return core_.requests().ask_any({wire::HasModel{id(), wire::NotesWanted{from, writer_.end().mark}},
                                    {core_.loop().now(), kNotesTimeout},
-                                   first,
-                                   std::move(nodes)},
+                                   0,
+                                   replicas()},
                                   std::move(done));
 }
 

@@ -68,8 +68,8 @@ class ProducerCore final : public StreamEnd {
   void on_grant();
 
   std::vector<NodeId> replicas() const { return writer_.placement().members(); }
-  /// Asks the replicas in turn, from the `first`-th.
-  Pending ask_for_notes(Round from, size_t first, Callback<Requests::Response> done);
+  /// Asks the replicas in turn.
+  Pending ask_for_notes(Round from, Callback<Requests::Response> done);
 
  private:
   struct Queued {

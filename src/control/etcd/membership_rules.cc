@@ -419,15 +419,13 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
 }
 
 // A majority must miss it, so that neither one cut link nor this node's own stall costs a voter its place.
-// Earlier programs don't say whom they miss.
 bool MembershipRules::is_abandoned(const Observation& seen, const RaftMember& member) const {
   if (member.learner || idle_for(seen, member) < (answers(seen, member) ? kUselessAfter : kAbandonedAfter))
     return false;
   const size_t agreeing = std::ranges::count_if(*seen.membership, [&](const RaftMember& other) {
     if (other.learner || !serves(seen, other)) return false;
     const EtcdReport& report = seen.answers.at(*other.node);
-    return other.node == self_ || report.program < ClusterVersion::k3 ||
-           std::ranges::count(report.missed_voters, member.node) != 0;
+    return other.node == self_ || std::ranges::count(report.missed_voters, member.node) != 0;
   });
   return agreeing >= majority_of(voters(seen));
 }

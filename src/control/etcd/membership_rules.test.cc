@@ -10,7 +10,12 @@ using Kind = MembershipAction::Kind;
 using testing::HasSubstr;
 
 const EtcdReport kBlank{.lost_quorum = true};
-const EtcdReport kServing{.running = true, .serving = true, .has_data = true, .revision = 9};
+/// It backs any node that misses a voter.
+const EtcdReport kServing{.running = true,
+                          .serving = true,
+                          .has_data = true,
+                          .revision = 9,
+                          .missed_voters = {0, 1, 2, 3, 4, 5, 6}};
 const EtcdReport kElecting{.running = true, .has_data = true, .revision = 9};
 const EtcdReport kStranded{.running = true, .lost_quorum = true, .has_data = true, .revision = 9};
 
@@ -401,6 +406,7 @@ Duration time_to_act(MembershipRules& rules, Observation& seen) {
 
 TEST(MembershipRules, AVoterKeepsItsPlaceUnlessAMajorityMissIt) {
   Observation seen = in_racks(6);
+  for (auto& [id, node] : seen.answers) node.missed_voters.clear();
   seen.answers.erase(4);
   seen.answers[1].missed_voters = {4};
   EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);

@@ -105,17 +105,9 @@ size_t EtcdSupervisor::rank() const {
   return std::ranges::find(order, self_.id) - order.begin();
 }
 
-// Earlier programs would take a sixth member for one that is left over.
-Topology EtcdSupervisor::topology() const {
-  return quorum_ && (quorum_->head.revision == 0 || quorum_->head.version >= ClusterVersion::k3)
-             ? Topology(nodes_)
-             : Topology();
-}
-
-// Earlier programs would take back the places that they lost for being drained.
 std::set<NodeId> EtcdSupervisor::draining_nodes() const {
   std::set<NodeId> draining;
-  if (!quorum_ || quorum_->head.version < ClusterVersion::k5) return draining;
+  if (!quorum_ || quorum_->head.revision == 0) return draining;
   for (const auto& [id, node] : nodes_) {
     if (node.draining) draining.insert(id);
   }
@@ -159,7 +151,7 @@ bool EtcdSupervisor::is_at_rest() {
   }
   if (std::ranges::count(membership, std::optional(self_.id), &RaftMember::node) == 0) {
     return !server_.has_data() && !server_.running() &&
-           !voter_displaced_by(self_.id, membership, topology(), draining_nodes());
+           !voter_displaced_by(self_.id, membership, Topology(nodes_), draining_nodes());
   }
   if (quorum_->endpoint.id != self_.id) return false;
   try {
@@ -259,7 +251,7 @@ MembershipAction EtcdSupervisor::decide() {
                    .data_is_old = data_is_old(),
                    .store = store_,
                    .strangers = strangers_,
-                   .topology = topology(),
+                   .topology = quorum_ ? Topology(nodes_) : Topology(),
                    .most_voters = most_voters_,
                    .draining = draining_nodes()};
   for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
@@ -270,7 +262,7 @@ MembershipAction EtcdSupervisor::decide() {
   for (const NodeId id : seen.answers.at(self_.id).compared_with) {
     if (std::ranges::count(disk_.compared_with, id) == 0) seen.spoken_for.insert(id);
   }
-  seen.needs_more_voters = quorum_ && agreed_most_voters(quorum_->head.version) > most_voters_;
+  seen.needs_more_voters = quorum_ && quorum_->head.revision != 0 && agreed_most_voters() > most_voters_;
   seen.awaits_newcomer = std::ranges::any_of(nodes_ | std::views::values, [&](const Member& node) {
     return node.is_new && node.draining && !seen.answers.contains(node.id);
   });

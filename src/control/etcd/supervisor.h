@@ -100,7 +100,6 @@ class EtcdSupervisor {
   std::vector<NodeId> turns() const;
   /// Its place in `turns`.
   size_t rank() const;
-  Topology topology() const;
   std::set<NodeId> draining_nodes() const;
   void keep_etcd_up();
   bool may_stand_by() const;
@@ -133,7 +132,7 @@ class EtcdSupervisor {
   bool save_membership();
   void act(const MembershipAction& action);
   void raise_version();
-  size_t agreed_most_voters(ClusterVersion version);
+  size_t agreed_most_voters();
   void restart_in_turn();
   void begin_start(bool from_data);
   void displace(uint64_t voter);

@@ -39,10 +39,9 @@ void EtcdSupervisor::raise_version() {
 
 // Drained nodes may be off, so they are spares. The cluster files differ while `replicas` is being changed,
 // and that counts only once all agree.
-size_t EtcdSupervisor::agreed_most_voters(ClusterVersion version) {
+size_t EtcdSupervisor::agreed_most_voters() {
   auto at_work = nodes_ | std::views::values | std::views::filter(std::not_fn(&Member::draining));
-  if (version < ClusterVersion::k5 || (cluster_.replicas != 0 && most_voters_ <= kUsualVoters))
-    return kUsualVoters;
+  if (cluster_.replicas != 0 && most_voters_ <= kUsualVoters) return kUsualVoters;
   const size_t count = copy_.read(std::bind_front(voters_if_all_vote, std::cref(nodes_)));
   if (count == kUsualVoters) return kUsualVoters;
   bool all_vote = most_voters_ > kUsualVoters;
@@ -95,7 +94,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {
         raise_version();
-        if (const size_t most = agreed_most_voters(quorum_->head.version); most != most_voters_) {
+        if (const size_t most = agreed_most_voters(); most != most_voters_) {
           // The copy may have been behind. The catalog of a plan never is.
           host_.set_most_voters([most](const IndexedCatalog& catalog) {
             return std::min(most, voters_if_all_vote(catalog->members, catalog));
@@ -106,7 +105,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
                  majority_of(wanted_voters())) {
         ClusterVersion version = kProgramVersion;
         for (const auto& [id, report] : *answers_) version = std::min(version, report.program);
-        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version, agreed_most_voters(version)));
+        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version, agreed_most_voters()));
       }
       break;
     case Kind::kWait:

@@ -189,6 +189,8 @@ bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
     }
     if (member.node) voters_.insert(*member.node);
     if (member.node == self_.id) learning_ = member.learner;
+    // An earlier release may have asked for the promotion, and left the mark.
+    if (member.node == self_.id && node.id == self_.id && !member.learner) server_.expect_promotion();
     // A learner may be sent this member's store.
     if (member.learner && std::exchange(last_learner_, member.id) != member.id) next_store_check_ = {};
   }

@@ -27,9 +27,8 @@ std::set<size_t> choose_models(const std::vector<const SimulatedDevice*>& device
 
 JobFile upload_devices(const std::vector<const SimulatedDevice*>& devices, RunTag run, JobPlan& plan,
                        const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                       ClusterVersion version, const std::function<void(const std::string&)>& show) {
-  const bool is_recent = version >= ClusterVersion::k4;
-  const std::set<size_t> apart = is_recent ? choose_models(devices, plan) : std::set<size_t>();
+                       const std::function<void(const std::string&)>& show) {
+  const std::set<size_t> apart = choose_models(devices, plan);
   const auto form_of = [&](size_t i) { return devices[i]->stored_form(/*with_model=*/!apart.contains(i)); };
 
   show("Checking models");
@@ -41,7 +40,7 @@ JobFile upload_devices(const std::vector<const SimulatedDevice*>& devices, RunTa
     plan.devices[i] = {stored.size(), model.id(), model.version()};
   });
 
-  JobFileUpload upload(client, nodes, run, /*nodes_copy=*/is_recent);
+  JobFileUpload upload(client, nodes, run, /*nodes_copy=*/true);
   size_t sent = 0;
   const auto count_one = [&] { show(fmt::format("Sending models: {} of {}", sent++, devices.size())); };
   for (size_t i = 0; i < devices.size(); ++i) {

@@ -9,6 +9,6 @@ namespace seamgrid {
 /// Returns `JobRun::devices`. `show` is told how far it has got. Throws as `JobFileUpload` does.
 JobFile upload_devices(const std::vector<const SimulatedDevice*>& devices, RunTag run, JobPlan& plan,
                        const ControlClient& client, const std::map<NodeId, Member>& nodes,
-                       ClusterVersion version, const std::function<void(const std::string&)>& show);
+                       const std::function<void(const std::string&)>& show);
 
 }  // namespace seamgrid

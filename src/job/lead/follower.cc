@@ -102,8 +102,7 @@ bool Follower::yield_to(NodeId lead, bool holds) {
 }
 
 void Follower::answer(NodeId from, const Visit& visit) {
-  VisitReply reply{visit.lead, visit.number, instance_,
-                   handlers_.may_hold(visit) && yield_to(from, visit.holds)};
+  VisitReply reply{visit.lead, visit.number, instance_, yield_to(from, visit.holds)};
   if (visit.has_majority) majority_at_ = loop_.now();
   reply.report = handlers_.report(visit);
   std::ranges::copy_if(visit.sought, std::back_inserter(reply.report.found),

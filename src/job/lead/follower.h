@@ -16,8 +16,6 @@ class Follower {
     std::function<std::vector<RangeResult>()> take_results;
     /// Its points are at least those that have changed.
     std::function<void(RunTag, const ProgressNews&)> on_counts;
-    /// Whether that lead is fit for the active runs.
-    std::function<bool(const Visit&)> may_hold;
   };
 
   Follower(NodeId self, Loop& loop, GeneratorLinks& links, Handlers handlers);

@@ -51,7 +51,6 @@ bool Lead::majority_has_counts(RunTag run) const {
 void Lead::follow(const GeneratorState& state, Time now) {
   catalog_ = state.catalog;
   roster_.follow(catalog_, state.voters, state.majority_at, now);
-  dealer_.splits().expect_earlier_lead(roster_.may_earlier_method_prevail());
   errands_.follow(state.revision);
   std::erase_if(contacts_, [&](const auto& node) { return !roster_.members().contains(node.first); });
   for (const auto& [node, member] : roster_.members()) contacts_.try_emplace(node);
@@ -106,7 +105,6 @@ std::vector<RangeLease> Lead::deal(NodeId node) {
   const GeneratorReport* const report = roster_.report_of(node);
   if (report == nullptr) return {};
   RangeDealer::Taker taker{node, std::max(report->load.cores, 1U)};
-  taker.can_split = report->split_method == kSplitMethod;
   for (const auto& [id, job] : catalog_->jobs) {
     const RunTag tag = job.current().tag;
     if (runs_.contains(tag) && runs_.at(tag).led_seconds() > 0 && !is_count_due(tag) &&

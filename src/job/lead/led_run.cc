@@ -145,7 +145,7 @@ void LedRun::count() {
       ranges_cpu_seconds_ += std::max(0.0, count.split->seconds + of_successor.seconds - earlier);
       points[i] = {.seconds_left = std::min(by_clock, dealer_.splits().seconds_left(planned_->tag, i)),
                    .unlogged = Blob(pack(count)),
-                   .split_runs = count.split->finished + (count.hides_successor ? 0 : of_successor.finished)};
+                   .split_runs = count.split->finished + of_successor.finished};
     } else if (point.shots) {
       const RangeCount count = unlogged_.at(i)->count();
       ranges_cpu_seconds_ += count.effort.cpu_seconds;

@@ -52,7 +52,7 @@ struct GeneratorReport {
   double cpu_seconds = 0;     ///< Without its ranges'.
   bool is_slow = false;       ///< See `NodeReport`.
   bool is_witness = false;    ///< See `GeneratorSetup`.
-  uint32_t split_method = 1;  ///< See `kSplitMethod`.
+  uint32_t split_method = 1;  ///< `kSplitMethod`, which only 0.4.0 reads.
   std::vector<NodeId> found;  ///< Those of `Visit::sought` that it reaches.
   SG_FIELDS(runs, load, unread_room, cpu_seconds, is_slow, is_witness, split_method, found)
 };
@@ -75,7 +75,7 @@ struct Visit {
   std::vector<RangeLease> leases;
   std::vector<NodeId> sought;  ///< Absent, while a run's end waits for replicas.
   bool has_majority = true;
-  uint32_t split_method = 1;  ///< See `kSplitMethod`.
+  uint32_t split_method = 1;  ///< `kSplitMethod`, which only 0.4.0 reads.
   SG_FIELDS(lead, number, follower, holds, runs, leases, sought, has_majority, split_method)
 };
 

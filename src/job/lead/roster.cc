@@ -38,19 +38,11 @@ bool Roster::has_rival_minority() const {
   return has_majority() && stand_in_for_a_majority({others.begin(), others.end()}, voters_);
 }
 
-bool Roster::may_earlier_method_prevail() const {
-  const auto may_be_earlier = [this](NodeId node) { return !upgraded_.contains(node); };
-  const size_t earlier = std::ranges::count_if(members_ | std::views::keys, may_be_earlier);
-  return earlier >= majority_of(members_.size());
-}
-
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
   SG_CHECK(members_.contains(node));
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
   const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
   on_linked(node);
-  upgraded_.erase(node);
-  if (report.split_method == kSplitMethod) upgraded_.insert(node);
   if (accepted) present_[node].accepted_at = now;
   if (present_.contains(node)) present_.at(node).report = std::move(report);
   // A count starts again when its process does.

@@ -39,8 +39,6 @@ class Roster {
   bool makes_do() const { return makes_do_; }
   /// Whether it has a majority, though those that are absent could make do.
   bool has_rival_minority() const;
-  /// Whether generators of an earlier method of splitting may be a majority, and so end a run by themselves.
-  bool may_earlier_method_prevail() const;
   /// See `counting_members`.
   const std::map<NodeId, Member>& members() const { return members_; }
   /// Null unless it is present.
@@ -85,7 +83,6 @@ class Roster {
   std::map<NodeId, Member> members_;
   std::map<NodeId, Present> present_;  ///< Invariant: all are members.
   std::map<NodeId, CpuGain> cpu_seconds_;
-  std::set<NodeId> upgraded_;  ///< Those whose last report had today's method of splitting.
   std::set<NodeId> unlinked_;
   std::vector<NodeId> voters_;
   Time majority_at_;

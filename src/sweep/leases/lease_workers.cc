@@ -86,7 +86,6 @@ void LeaseWorkers::start_threads(Queue& queue, double cores) try {
 void LeaseWorkers::add(Work work) {
   const RangeLease lease = work.lease;
   const bool is_run = lease.split_size != 0;
-  if (is_run && !lease.split_cores) return;  // A lead of 0.3.0 would add the run to those of its own method.
   const std::lock_guard lock(mutex_);
   Queue& queue = is_run ? runs_by_user_[work.point->user] : ranges_;
   queue.budget.set_cores(lease.split_cores.value_or(INFINITY));

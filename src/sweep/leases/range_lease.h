@@ -56,8 +56,8 @@ struct RangeCount {
   std::string failure;                     ///< Why the point can't go on, or "".
   std::optional<SplitTally> split;         ///< Of a point that is split, with its earlier runs.
   std::vector<uint64_t> failed_shots;      ///< Those of its first errors, as many as are wanted.
-  std::optional<SplitTally> of_successor;  ///< See `PlannedPoint`. Earlier releases add only to `split`.
-  bool hides_successor = false;            ///< Until the result, since an earlier lead might yet drop it.
+  std::optional<SplitTally> of_successor;  ///< See `PlannedPoint`.
+  bool hides_successor = false;            ///< Only 0.4.0 sets or reads it.
   SG_FIELDS(tally, effort, failure, split, failed_shots, of_successor, hides_successor)
 };
 

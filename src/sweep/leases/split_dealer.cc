@@ -52,30 +52,17 @@ std::optional<uint64_t> SplitDealer::Point::next_for(NodeId node) const {
   return std::nullopt;
 }
 
-void SplitDealer::expect_earlier_lead(bool may_prevail) {
-  expects_earlier_lead_ = may_prevail;
-  while (!may_prevail && !by_earlier_method_.empty()) show_successor(by_earlier_method_.begin()->first);
-}
-
-void SplitDealer::show_successor(PointKey key) {
-  if (const auto earlier = by_earlier_method_.extract(key))
-    points_.at(key).outdated = earlier.mapped().prefix.tally();
-}
-
 void SplitDealer::add_run(RunTag run, const std::vector<PlannedPoint>& points) {
   for (uint32_t i = 0; i < points.size(); ++i) {
     const PlannedPoint& point = points[i];
     if (!point.split) continue;
     points_.try_emplace({run, i}, Point{*point.split, point.user,
                                         point.successor ? std::optional(point.outdated) : std::nullopt});
-    if (point.successor && expects_earlier_lead_)
-      by_earlier_method_.try_emplace({run, i}, Point{SplitPrefix(point.outdated, 0), point.user});
   }
 }
 
 void SplitDealer::remove_run(RunTag run) {
-  for (Points* const points : {&points_, &by_earlier_method_})
-    std::erase_if(*points, [&](const auto& point) { return point.first.first == run; });
+  std::erase_if(points_, [&](const auto& point) { return point.first.first == run; });
 }
 
 bool SplitDealer::is_done(RunTag run) const {
@@ -87,12 +74,7 @@ bool SplitDealer::is_done(RunTag run) const {
 RangeCount SplitDealer::count(RunTag run, uint32_t index) const {
   const Point& point = points_.at({run, index});
   if (!point.outdated) return {.failure = point.failure, .split = point.prefix.tally()};
-  const auto earlier = by_earlier_method_.find({run, index});
-  const bool hides = earlier != by_earlier_method_.end();
-  return {.failure = point.failure,
-          .split = hides ? earlier->second.prefix.tally() : point.outdated,
-          .of_successor = point.prefix.tally(),
-          .hides_successor = hides};
+  return {.failure = point.failure, .split = point.outdated, .of_successor = point.prefix.tally()};
 }
 
 double SplitDealer::seconds_left(RunTag run, uint32_t index) const {
@@ -109,19 +91,16 @@ void SplitDealer::adopt(RunTag run, uint32_t index, const RangeCount& saved) {
   Point& point = points_.at({run, index});
   if (point.failure.empty()) point.failure = saved.failure;
   if (const auto& tally = point.outdated ? saved.of_successor : saved.split) point.prefix.adopt(*tally);
-  if (saved.of_successor && !saved.hides_successor) show_successor({run, index});
-  if (!point.outdated || !saved.split) return;
-  if (const auto earlier = by_earlier_method_.find({run, index}); earlier != by_earlier_method_.end())
-    earlier->second.prefix.adopt(*saved.split);
-  if (saved.split->finished > point.outdated->finished) point.outdated = saved.split;
+  if (point.outdated && saved.split && saved.split->finished > point.outdated->finished)
+    point.outdated = saved.split;
 }
 
-double SplitDealer::add_holding(Points& points, const LeaseTaker& taker, const std::string& user, Time now) {
+double SplitDealer::add_holding(const LeaseTaker& taker, const std::string& user, Time now) {
   const auto share_of = [](const Point& point) {
     return std::pair(point.load() * static_cast<double>(point.held.size()), point.prefix.tally().seconds);
   };
   Point* best = nullptr;
-  for (auto& [key, point] : points) {
+  for (auto& [key, point] : points_) {
     if (point.user == user && taker.runs.contains(key.first) &&
         (best == nullptr || share_of(point) < share_of(*best)) && point.next_for(taker.node))
       best = &point;
@@ -135,9 +114,8 @@ double SplitDealer::add_holding(Points& points, const LeaseTaker& taker, const s
 
 std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std::string, uint32_t>& weights,
                                           Time now, const std::set<std::string>& counting) {
-  Points& points = taker.can_split ? points_ : by_earlier_method_;
   std::map<std::string, Account> accounts;
-  for (auto& [key, point] : points) {
+  for (auto& [key, point] : points_) {
     std::erase_if(point.held, [&, &key = key, &point = point](const auto& each) {
       const auto& [number, holding] = each;
       return !point.wants(number) || now > holding.told_at + LeasePolicy::kLeaseLifetime ||
@@ -161,7 +139,7 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
     if (std::isinf(account.rank())) break;
     const bool splits = account.may_split && (!account.may_count || account.splitting <= account.counting);
     if (splits && account.splitting >= account.held) {
-      const double load = add_holding(points, taker, user, now);
+      const double load = add_holding(taker, user, now);
       account.held += load;
       account.may_split = load != 0;
       continue;
@@ -174,7 +152,7 @@ std::vector<RangeLease> SplitDealer::deal(LeaseTaker& taker, const std::map<std:
   double given = 0;
   for (const auto& [user, account] : accounts) given += account.total();
   std::vector<RangeLease> leases;
-  for (auto& [key, point] : points) {
+  for (auto& [key, point] : points_) {
     const Account& account = accounts.at(point.user);
     for (auto& [number, holding] : point.held) {
       if (holding.node != taker.node) continue;
@@ -198,14 +176,9 @@ void SplitDealer::on_result(const RangeResult& result) {
   const RangeLease& lease = result.lease;
   const auto found = points_.find({lease.run, lease.point});
   if (found == points_.end()) return;
-  if (found->second.failure.empty()) found->second.failure = result.count.failure;
-  const auto earlier = by_earlier_method_.find(found->first);
-  const bool has_earlier = earlier != by_earlier_method_.end();
-  if (has_earlier) earlier->second.failure = found->second.failure;
+  Point& point = found->second;
+  if (point.failure.empty()) point.failure = result.count.failure;
   if (!result.split) return;
-  const bool is_outdated = found->second.outdated && result.split->method != kSplitMethod;
-  if (is_outdated && !has_earlier) return;
-  Point& point = (is_outdated ? earlier : found)->second;
   point.prefix.add({lease.first, lease.split_size}, *result.split);
   point.dealt = std::max(point.dealt, lease.first + 1);  // It may be an earlier lead's.
 }

@@ -11,9 +11,6 @@ namespace seamgrid {
 /// is a `SplitPrefix`, so it depends on the seed alone. It has no clock or socket of its own.
 class SplitDealer {
  public:
-  /// An earlier lead leaves successors out of a result. While one `may_prevail`, those of new runs are
-  /// hidden, and earlier generators go on with the estimate that is shown. One that has been shown stays so.
-  void expect_earlier_lead(bool may_prevail);
   /// It takes only the points that are split.
   void add_run(RunTag run, const std::vector<PlannedPoint>& points);
   void remove_run(RunTag run);
@@ -55,15 +52,10 @@ class SplitDealer {
     std::optional<uint64_t> next_for(NodeId node) const;
   };
 
-  using Points = std::map<PointKey, Point>;
-
   /// Gives the taker a run of that user, and returns its load. 0 if there is none.
-  static double add_holding(Points& points, const LeaseTaker& taker, const std::string& user, Time now);
-  void show_successor(PointKey key);
+  double add_holding(const LeaseTaker& taker, const std::string& user, Time now);
 
-  Points points_;
-  Points by_earlier_method_;  ///< The outdated estimates of just those points whose successors are hidden.
-  bool expects_earlier_lead_ = false;
+  std::map<PointKey, Point> points_;
 };
 
 }  // namespace seamgrid

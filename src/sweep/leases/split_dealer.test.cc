@@ -96,44 +96,14 @@ TEST(SplitDealer, KeepsTheRunsOfAnEarlierMethodApart) {
   SplitDealer dealer;
   dealer.add_run(kRun, {{.user = "ada", .split = SplitPrefix({}, 0), .successor = SweepPoint()}});
   dealer.adopt(kRun, 0, {.split = SplitTally{.finished = 500}});
-  LeaseTaker earlier{.node = 0, .runs = {kRun}, .can_split = false};
-  EXPECT_TRUE(dealer.deal(earlier, {}, Time()).empty());
   LeaseTaker taker{.node = 1, .runs = {kRun}};
   RangeResult result = result_of(dealer.deal(taker, {}, Time()).at(0));
-  for (const uint32_t method : {1U, kSplitMethod}) {
-    result.split->method = method;
-    dealer.on_result(result);
-  }
+  result.split->method = kSplitMethod;
+  dealer.on_result(result);
   const RangeCount count = dealer.count(kRun, 0);
   EXPECT_EQ(count.split.value().finished, 500);
   EXPECT_EQ(count.of_successor.value().finished, 1);
   EXPECT_EQ(count.of_successor.value().method, kSplitMethod);
-}
-
-TEST(SplitDealer, GoesOnWithBothMethodsAndHidesTheNewWhileAnEarlierLeadMayPrevail) {
-  const auto new_dealer = [] {
-    SplitDealer dealer;
-    dealer.expect_earlier_lead(true);
-    dealer.add_run(kRun, {{.user = "ada", .split = SplitPrefix({}, 0), .successor = SweepPoint()}});
-    return dealer;
-  };
-  const auto runs_in = [](const RangeCount& count) {
-    return std::tuple(count.split.value().finished, count.of_successor.value().finished,
-                      count.hides_successor);
-  };
-  SplitDealer dealer = new_dealer();
-  for (const uint32_t method : {1U, 1U, kSplitMethod}) {
-    LeaseTaker taker{.node = method, .runs = {kRun}, .can_split = method == kSplitMethod};
-    RangeResult result = result_of(dealer.deal(taker, {}, Time()).at(0));
-    result.split->method = method;
-    dealer.on_result(result);
-  }
-  SplitDealer next = new_dealer();
-  next.adopt(kRun, 0, dealer.count(kRun, 0));
-  EXPECT_EQ(runs_in(next.count(kRun, 0)), std::tuple(2U, 1U, true));
-  dealer.expect_earlier_lead(false);
-  next.adopt(kRun, 0, dealer.count(kRun, 0));
-  EXPECT_EQ(runs_in(next.count(kRun, 0)), std::tuple(2U, 1U, false));
 }
 
 }  // namespace

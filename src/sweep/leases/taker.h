@@ -15,7 +15,7 @@ struct LeaseTaker {
   uint32_t cores = 1;
   std::set<RunTag> runs;                     ///< That it may be given.
   std::map<std::string, double> most_cores;  ///< That the points of the users who have a limit may take.
-  bool can_split = true;                     ///< By this release's method.
+
   /// It is the dealer's only taker. No lease is lost or late, and it asks again as soon as one ends.
   bool is_in_process = false;
 };

@@ -6,10 +6,10 @@ lab = Lab(3, release=NEW if CONTROL else OLD)
 lab.write("s", 1, 10)
 assert lab.serve()
 lab.stop(2)
-lab.stop(0)
+lab.stop(0, 1)
 lab.copy(0)
 lab.release = NEW
-lab.start(0)
+lab.start(0, 1)
 assert lab.serve()
 time.sleep(5)
 lab.write("s", 1, 20)  # Nodes 0 and 1 have these.

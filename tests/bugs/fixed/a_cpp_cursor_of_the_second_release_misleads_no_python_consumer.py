@@ -31,15 +31,24 @@ libraries += [
 flags = ["-std=c++20", "-DMSGPACK_NO_BOOST", f"-DTALLY={2 if CONTROL else 1}", f"-I{OLD}/src"]
 subprocess.run(["g++", *flags, "reader.cc", *libraries], cwd=TMP, check=True)
 
-cluster = seamgrid.Cluster(Lab(1).file)
+lab = Lab(1, program=OLD / ".venv/bin/seamgrid")
 circuit = stim.Circuit.generated(
     "surface_code:rotated_memory_z", distance=5, rounds=200, after_clifford_depolarization=0.003
 )
 shots = {f"run-{n}": shot for n, shot in enumerate(circuit.compile_detector_sampler(seed=1).sample(20))}
-for name, shot in shots.items():
-    with cluster.open_producer(name, circuit, core=64) as producer:
-        producer.append(shot[: producer.model.first_detector(100)])
+BEGIN = f"""
+import numpy, seamgrid, stim
+for name, shot in { ({name: shot.tolist() for name, shot in shots.items()}) }.items():
+    with seamgrid.Cluster("cluster.toml").open_producer(name, {circuit!r}, core=64) as producer:
+        producer.append(numpy.array(shot[: producer.model.first_detector(100)]))
+"""
+subprocess.run([OLD / ".venv/bin/python"], input=BEGIN, text=True, cwd=TMP, check=True)
 subprocess.run(["./a.out", *shots], cwd=TMP, check=True)
+lab.stop(0)
+lab.program = "seamgrid"
+lab.start(0)
+assert lab.serve()
+cluster = seamgrid.Cluster(lab.file)
 wrong = 0
 for name, shot in shots.items():
     producer = cluster.open_producer(name, circuit, core=64)

@@ -2,7 +2,7 @@
 
 from operator_lab import *
 
-lab = Lab(5, "replicas = 3", release=NEW if CONTROL else OLD)
+lab = Lab(5, "replicas = 3", release=NEW if CONTROL else LAST)
 lab.write("s", 1, 10)
 assert lab.serve()
 drained, dead, kept = replicas = lab.streams()["s"]["replicas"]

@@ -10,7 +10,7 @@ from release_lab import CONTROL, FOURTH, NEW, Lab
 
 import seamgrid
 
-lab = Lab(1)
+lab = Lab(1, release=NEW if CONTROL else FOURTH)
 lab.start(0)
 assert lab.serve()
 wanted = [(f"seamgrid-{rule}-2", d) for rule in ("plain", "correlated") for d in (3, 5)]
@@ -24,6 +24,7 @@ tasks = [
 print(seamgrid.Cluster("cluster.toml").submit(tasks, max_shots=1000).id)
 """
 job = subprocess.check_output([(NEW if CONTROL else FOURTH) / "python", "-c", SUBMIT], cwd=TMP, text=True)
+lab.upgrade()
 rows = seamgrid.Cluster(lab.file).job(job.strip()).wait().stats()
 got = [(row.decoder, row.json_metadata["d"]) for row in rows]
 assert got == wanted, f"the tasks were {wanted}, and the results are {got}"

@@ -1,4 +1,4 @@
-"""Two of three nodes are restored with `recover`. When the third returns, the open clients stay, and the producer of 0.2.0 from before doesn't go on.
+"""Two of three nodes are restored with `recover`. When the third returns, the open clients stay, and the producer of 0.4.0 from before doesn't go on.
 
 CONTROL=1 wipes the third."""
 
@@ -37,7 +37,7 @@ assert lab.serve()
 for _ in range(4):
     lab.write("s", 1, 4)
     lab.read("s", 1)
-words = [os.environ["SECOND_RELEASE"] + "/.venv/bin/python", "-c", OLD_PRODUCER, lab.file, str(model(1))]
+words = [os.environ["FIFTH_RELEASE"] + "/.venv/bin/python", "-c", OLD_PRODUCER, lab.file, str(model(1))]
 old = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 lab.commands.append(old)
 assert old.stdout.readline() == "open\n"

@@ -7,10 +7,10 @@ lab.write("s", 1, 10)
 assert lab.serve()
 time.sleep(20)  # A backup holds far more than a copy takes, even on a busy machine.
 lab.stop(2)
-lab.stop(0)
+lab.stop(0, 1)
 lab.copy(0)
 lab.release = NEW
-lab.start(0)
+lab.start(0, 1)
 assert lab.serve()
 time.sleep(5)
 lab.write("s", 1, 20)  # Nodes 0 and 1 have these.

@@ -2,14 +2,10 @@
 
 import os
 import subprocess
-import sys
 
 from nodes import Nodes
 
 nodes = Nodes(1)
-nodes.start(0)
-if not nodes.serve([0], seconds=600):
-    raise RuntimeError("the node didn't start")
 KIND = "surface_code:rotated_memory_z" if os.environ.get("CONTROL") == "1" else "color_code:memory_xyz"
 START = f"""
 import numpy as np, seamgrid, stim
@@ -41,7 +37,7 @@ print(*c.compile_m2d_converter(skip_reference_sample=True).convert(measurements=
 END = """print(*(finish(cluster.open_program(f"s{n}", program), calls) for n, calls in enumerate(shots)))"""
 old, truth, new, mixed = (
     line.split()
-    for python, rest in ((os.environ["FOURTH_RELEASE"] + "/.venv/bin/python", BEGIN), (sys.executable, END))
+    for python, rest in zip(nodes.before_and_after_an_upgrade(), (BEGIN, END), strict=True)
     for line in subprocess.check_output([python, "-c", START + rest], text=True).splitlines()
 )
 wrong = [n for n in range(len(truth)) if old[n] == new[n] == truth[n] != mixed[n]]

@@ -7,9 +7,6 @@ import sys
 from nodes import Nodes
 
 nodes = Nodes(1)
-nodes.start(0)
-if not nodes.serve([0], seconds=600):
-    raise RuntimeError("the node didn't start")
 KIND = "surface_code:rotated_memory_z" if os.environ.get("CONTROL") == "1" else "color_code:memory_xyz"
 START = f"""
 import sys, numpy as np, seamgrid, stim
@@ -33,7 +30,7 @@ stored.flush()
 READ = "run.close(); print(*(int(each.observables[0]) for each in run if each.completes_shot))"
 old, new = (
     subprocess.check_output([python, "-c", START + middle + READ], text=True).split()
-    for python, middle in ((os.environ["FOURTH_RELEASE"] + "/.venv/bin/python", WRITE), (sys.executable, ""))
+    for python, middle in zip(nodes.before_and_after_an_upgrade(), (WRITE, ""), strict=True)
 )
 changed = sum(a != b for a, b in zip(old, new, strict=True))
 assert changed == 0, f"{changed} of {len(old)} stored shots have another outcome"

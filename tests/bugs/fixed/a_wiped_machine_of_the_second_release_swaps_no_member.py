@@ -17,6 +17,7 @@ shutil.copy(lab.file, TMP / "stale.toml")
 
 def upgrade(*nodes):
     lab.stop(*nodes)
+    lab.program = "seamgrid"
     lab.start(*nodes)
     assert lab.serve()
 
@@ -24,8 +25,8 @@ def upgrade(*nodes):
 if CONTROL:
     upgrade(*range(5))
 assert lab.join(5, "replace", 4)[0] == 0
-upgrade(0, 1, 2, 3)
 lab.stop(4)
+upgrade(0, 1, 2, 3, 5)
 lab.wipe(4)
 lab.start(4, file=TMP / "stale.toml")
 for i in range(6):

@@ -1,4 +1,4 @@
-"""A count of passes is refused on c689fd7a's nodes too. CONTROL=1 has new nodes."""
+"""A count of passes is refused on c5f07634's nodes too. CONTROL=1 has new nodes."""
 
 import os
 
@@ -27,9 +27,7 @@ short, long = (
     stim.Circuit(f"MPAD 0 0 0 0 \n REPEAT {passes} {{ \n {CYCLE} \n }} \n {END}") for passes in (30, 60)
 )
 nodes = Nodes(1)
-nodes.start(
-    0, None if CONTROL else {"PATH": f"{os.environ['FOURTH_RELEASE']}/.venv/bin:{os.environ['PATH']}"}
-)
+nodes.start(0, None if CONTROL else {"PATH": f"{os.environ['FIFTH_RELEASE']}/.venv/bin:{os.environ['PATH']}"})
 if not nodes.serve([0], seconds=600):
     raise RuntimeError("the node didn't start")
 client = nodes.client()

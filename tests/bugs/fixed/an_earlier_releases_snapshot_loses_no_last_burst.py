@@ -15,20 +15,18 @@ lab.copy(0)
 lab.signal(signal.SIGCONT, 0)
 time.sleep(5)  # The snapshot is far older than the second that the manual excuses.
 burst = f"""
-import os, seamgrid, time
-from operator_lab import TMP, model, rows
-os.rmdir(TMP)
+import numpy, os, seamgrid, stim, time
 cluster = seamgrid.Cluster({str(lab.file)!r})
-producer = cluster.open_producer("s", model(1))
+producer = cluster.open_producer("s", {model(1)!r})
 time.sleep({float(os.environ.get("OPEN_S", 0))})
-producer.append_shots(rows(1, 10, 20))
+producer.append_shots(numpy.array({rows(1, 10, 20).tolist()}))
 producer.flush(30)
 time.sleep({3 if CONTROL else 0})
 for pid in {[lab.running[n].pid for n in (0, 1)]}:
     os.kill(pid, 9)
 os._exit(0)
 """
-subprocess.run([sys.executable, "-c", burst], check=True)
+subprocess.run([f"{OLD}/python", "-c", burst], check=True)
 lab.kill(0, 1)
 say("the burst was noted:", note.read_bytes() != (TMP / "copy0/control/journal_stamp").read_bytes())
 subprocess.run(["cp", "-aT", TMP / "copy0", TMP / "node0"], check=True)

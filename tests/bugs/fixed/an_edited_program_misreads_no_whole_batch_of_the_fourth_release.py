@@ -29,10 +29,9 @@ else:
     from nodes import Nodes
 
     nodes = Nodes(1)
-    nodes.start(0)
-    if not nodes.serve([0], seconds=600):
-        raise RuntimeError("the node didn't start")
-    subprocess.run([f"{os.environ['FOURTH_RELEASE']}/.venv/bin/python", __file__, nodes.file], check=True)
+    pythons = nodes.before_and_after_an_upgrade()
+    subprocess.run([next(pythons), __file__, nodes.file], check=True)
+    next(pythons)
     is_same = os.environ.get("CONTROL") == "1"
     try:
         run = nodes.client().open_program("run", program(0 if is_same else 2), is_same_program=is_same)

@@ -1,4 +1,4 @@
-"""A cluster that replaced one machine and added one under f6cc9c6 still serves once it is upgraded in turn, though each machine has the file that it came with.
+"""A cluster that replaced one machine and added one under f6cc9c6 still serves once it is upgraded, though each machine has the file that it came with.
 
 CONTROL=1 hands out the present file first."""
 
@@ -6,7 +6,6 @@ import seamgrid
 import stim
 from release_lab import *
 
-TO = FOURTH if os.environ.get("TO_FOURTH") else NEW
 lab = Lab(3, release=SECOND)
 present = lab.file
 
@@ -40,12 +39,12 @@ def write():
         producer.flush(30)
 
 
-write()
+first = f"import seamgrid, stim; seamgrid.Cluster({str(present)!r}).open_producer('s', {circuit!r}).flush(30)"
+subprocess.run([SECOND / "python", "-c", first], check=True)
+lab.stop(1, 2, 3, 4)
 for n in 1, 2, 3, 4:
-    assert lab.safe(n), lab.states()
-    lab.stop(n)
-    start(n, TO)
-    assert lab.serve(), lab.states()
+    start(n, NEW)
+assert lab.serve(), lab.states()
 try:
     write()
 except (seamgrid.Error, TimeoutError) as error:

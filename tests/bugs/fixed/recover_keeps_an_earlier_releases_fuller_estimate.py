@@ -34,7 +34,7 @@ assert lab.serve()
 time.sleep(25)
 first = cancel()
 time.sleep(3)
-lab.upgrade(0, 1, 2)
+lab.upgrade()
 assert lab.upgraded()
 
 # Two machines are restored while the third is away. The job runs again, so its owner cancels it again.

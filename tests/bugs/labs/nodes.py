@@ -5,6 +5,7 @@ import json
 import os
 import random
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -77,6 +78,21 @@ class Nodes:
             self.running[n] = subprocess.Popen(
                 words, env=os.environ | (environment or {}), stdout=log, stderr=log
             )
+
+    def before_and_after_an_upgrade(self):
+        """Gives the Python of c689fd7a while node 0 runs that release, and then does the same for this one."""
+        for folder in Path(os.environ["FOURTH_RELEASE"], ".venv/bin"), Path(sys.executable).parent:
+            for n in list(self.running):
+                self.running[n].terminate()
+                self.running.pop(n).wait()
+            self.start(0, {"PATH": f"{folder}:{os.environ['PATH']}"})
+            words = [folder / "seamgrid", "status", "--json", "--cluster", self.file]
+            end = time.time() + 600
+            while b'"serving"' not in subprocess.run(words, capture_output=True).stdout:
+                if time.time() > end:
+                    raise RuntimeError("the node didn't start")
+                time.sleep(0.3)
+            yield folder / "python"
 
     def kill(self, n):
         self.running[n].kill()

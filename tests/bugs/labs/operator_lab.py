@@ -20,7 +20,17 @@ TMP.chmod(0o755)
 CONTROL = os.environ.get("CONTROL") == "1"
 NEW = os.path.dirname(sys.executable)
 OLD = os.environ.get("FOURTH_RELEASE", "") + "/.venv/bin"
+LAST = os.environ.get("FIFTH_RELEASE", "") + "/.venv/bin"
 signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended"))
+
+
+OLD_WRITER = """
+import json, sys, numpy, seamgrid, stim
+file, name, model, rows = json.load(sys.stdin)
+with seamgrid.Cluster(file).open_producer(name, stim.DetectorErrorModel(model)) as producer:
+    producer.append_shots(numpy.array(rows)[producer.position.shot :])
+    producer.flush(30)
+"""
 
 
 def model(tag=0):
@@ -73,6 +83,11 @@ class Lab:
         if "credentials" in settings and count < 3:
             self.run("init")
         assert self.serve(120), "the new cluster didn't start"
+
+    @property
+    def clients(self):
+        """Where the programs are that can speak to the nodes."""
+        return NEW if self.release == LAST else self.release
 
     def write_file(self, nodes, racks=None):
         rack = lambda n: f', rack = "{racks[n]}"' if racks else ""
@@ -178,7 +193,7 @@ class Lab:
             return None
 
     def spawn(self, *words):
-        words = ["seamgrid", *map(str, words), "--cluster", str(self.file)]
+        words = [f"{self.clients}/seamgrid", *map(str, words), "--cluster", str(self.file)]
         self.commands.append(
             subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, cwd=TMP)
         )
@@ -206,7 +221,7 @@ class Lab:
         return command.returncode, output
 
     def json(self, *words, default="null"):
-        words = ["seamgrid", *map(str, words), "--json", "--cluster", self.file]
+        words = [f"{self.clients}/seamgrid", *map(str, words), "--json", "--cluster", self.file]
         return json.loads(
             subprocess.run(words, capture_output=True, text=True, timeout=120).stdout or default
         )
@@ -236,6 +251,10 @@ class Lab:
 
     def write(self, name, tag, end):
         """Has the stream's shots up to `end` acknowledged."""
+        if self.clients != NEW:
+            given = json.dumps([str(self.file), name, str(model(tag)), rows(tag, 0, end).tolist()])
+            subprocess.run([f"{self.clients}/python", "-c", OLD_WRITER], input=given, text=True, check=True)
+            return
         with seamgrid.Cluster(self.file) as cluster, cluster.open_producer(name, model(tag)) as producer:
             producer.append_shots(rows(tag, producer.position.shot, end))
             producer.flush(30)

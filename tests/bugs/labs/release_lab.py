@@ -122,10 +122,12 @@ class Lab:
     def wipe(self, n):
         shutil.rmtree(TMP / f"node{n}", ignore_errors=True)
 
-    def ask(self, *words, release=NEW, **options):
+    def ask(self, *words, release=None, **options):
+        """By default with the running nodes' release, since others may refuse it."""
+        release = release or next((self.release[n] for n in self.running), NEW)
         return run(release, *words, "--cluster", self.file, **options)
 
-    def status(self, release=NEW):
+    def status(self, release=None):
         return json.loads(
             self.ask("status", "--json", release=release, check=False).stdout or '{"nodes": []}'
         )
@@ -133,36 +135,28 @@ class Lab:
     def states(self):
         return {node["id"]: (node["state"], node.get("problem")) for node in self.status()["nodes"]}
 
-    def serve(self, wanted=None, seconds=90, release=NEW):
+    def serve(self, wanted=None, seconds=90, release=None):
         serving = lambda: {node["id"] for node in self.status(release)["nodes"] if node["state"] == "serving"}
         return until(lambda: set(self.running if wanted is None else wanted) <= serving(), seconds)
 
-    def safe(self, n, seconds=90, release=NEW):
-        return until(
-            lambda: any(node["id"] == n and node["safe_to_stop"] for node in self.status(release)["nodes"]),
-            seconds,
-        )
-
-    def upgrade(self, *nodes, release=NEW):
-        """The manual's steps."""
-        for n in nodes:
-            assert self.safe(n), self.states()
-            self.stop(n)
-            self.start(n, release=release)
-            assert self.serve(), self.states()
+    def upgrade(self):
+        """The manual's steps for a release before 0.4.0."""
+        self.stop(*(nodes := list(self.running)))
+        self.start(*nodes, release=NEW)
+        assert self.serve(), self.states()
 
     def upgraded(self, seconds=60):
         return until(lambda: self.status().get("cluster_version", 0) >= 5, seconds)
 
-    def submit(self, workload, *flags, release=NEW):
+    def submit(self, workload, *flags, release=None):
         (TMP / "workload.toml").write_text(textwrap.dedent(workload))
         return self.ask("submit", "workload.toml", *flags, release=release).stdout.split()[-1]
 
-    def extend(self, job, workload, *flags, release=NEW):
+    def extend(self, job, workload, *flags, release=None):
         (TMP / "workload.toml").write_text(textwrap.dedent(workload))
         return self.ask("job", "extend", job, "workload.toml", *flags, release=release)
 
-    def job(self, name, release=NEW):
+    def job(self, name, release=None):
         return json.loads(
             self.ask("job", "show", name, "--json", check=False, release=release).stdout or "{}"
         )

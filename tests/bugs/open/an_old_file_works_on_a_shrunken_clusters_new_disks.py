@@ -15,12 +15,11 @@ for n in range(3, count):
         timeout=100,
     )
     lab.kill(n)
-for n in range(3):
-    lab.stop(n)
-    lab.release = NEW
-    lab.start(n)
-    if not lab.serve(120):
-        raise RuntimeError("the upgraded node didn't serve")
+lab.stop(0, 1, 2)
+lab.release = NEW
+lab.start(0, 1, 2)
+if not lab.serve(120):
+    raise RuntimeError("the upgraded nodes didn't serve")
 for n in range(3):
     lab.stop(n)
     lab.wipe(n)
