@@ -3,7 +3,7 @@
 
 #include "base/printable.h"
 #include "cli/command.h"
-#include "control/recovery.h"
+#include "control/recovery/recovery.h"
 
 namespace seamgrid {
 namespace {

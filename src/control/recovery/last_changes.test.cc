@@ -1,4 +1,4 @@
-#include "control/last_changes.h"
+#include "control/recovery/last_changes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,5 @@
-#include "control/recovery.h"
+#include "control/recovery/judging.h"
+#include "control/recovery/rebuilding.h"
 
 #include <gmock/gmock.h>
 

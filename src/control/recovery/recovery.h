@@ -52,37 +52,6 @@ struct RecoveryReport {
   }
 };
 
-/// `unknown` has the answers of the machines that only the cluster file names. Adds them to `status`, and
-/// takes out those whom they replace, and those that the operator has `named_gone`.
-RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
-                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base,
-                            const std::set<NodeId>& named_gone = {});
-
-/// Those that may have lost rounds, whether or not their replicas have them in doubt.
-std::map<StreamId, StreamRecord> streams_at_risk(const ClusterStatus& status, const RebuiltCatalog& rebuilt);
-
-/// Throws `Error` if another machine would take the place of a member that isn't in `gone`. A
-/// removed machine that was wiped, and that an old cluster file names, looks just like a successor.
-void check_swaps(const RebuiltCatalog& rebuilt, const std::set<NodeId>& gone);
-
-/// Whether a stream lacks a healthy majority, and has a silent replica that the cluster file doesn't name.
-bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status);
-
-/// Whether old disks have resumed by themselves, and a stream waits for a machine in whose place the cluster
-/// file has another.
-bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
-                             std::map<NodeId, Answer<NodeStatus>> unknown);
-
-/// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
-/// history's catalog, so it also waits for one that has answered and then falls silent. Unless the catalog is
-/// sound it waits for every node, since one that is only starting may have the newest data, and for them to
-/// compare their disks.
-ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);
-
-/// Whether the nodes have stopped their etcd for the recovery at `base`. The silence of one that was
-/// `present` is no answer, since the operator was told that its copy would be kept.
-bool has_stopped_for(const ClusterStatus& status, const std::vector<NodeId>& present, uint64_t base);
-
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
 /// It can be interrupted and run again.
 class Recovery {
