@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "control/certificate_facts.h"
 #include "control/certificates.h"
+#include "control/recovery/late_machines.h"
 #include "control/revocation.h"
 
 namespace seamgrid {
@@ -188,6 +189,10 @@ Catalog Administration::register_in_turn(const Member& member) const {
                [&] { return !change(NoChange{}).has_never_come(*other); });
       continue;
     }
+    if (!before.members.contains(member.id)) {
+      const auto answer = client_.ask_all<NodeStatus>({{member.id, member}}, AskStatus{}, 2s).at(member.id);
+      if (answer.reply && answer.reply->node == member.id) check_can_join(before, member.id, *answer.reply);
+    }
     try {
       client_.change(cluster_.members(), RegisterNode{member, before.revision});
       return change(NoChange{});
@@ -252,7 +257,10 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
 void Administration::wait_to_catch_up(NodeId id) const {
   wait_for(fmt::format("node {} to start and catch up", id), [&] {
     const ClusterStatus now = status();
-    return now.nodes.contains(id) && now.healthy(id);
+    if (!now.nodes.contains(id) || !now.nodes.at(id).reply) return false;
+    // It may have started since it was registered.
+    if (now.catalog.has_never_come(id)) check_can_join(now.catalog, id, *now.nodes.at(id).reply);
+    return now.healthy(id);
   });
 }
 

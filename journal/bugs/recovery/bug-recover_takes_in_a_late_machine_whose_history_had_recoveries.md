@@ -1,6 +1,6 @@
 # `recover` never takes in a late machine whose history had more recoveries
 
-**Open.** A model that wrote none of the code found it, testing restores.
+**Open.** A model that wrote none of the code found it, testing restores. Such a machine is now [refused at once](../../decisions/late-machines.md), so the attempt stops nothing.
 
 **How it showed.** After a backup, a cluster was recovered twice and grew to six. The backup was restored while the sixth machine was away. Once that returned, each `recover` registered it, waited in vain and took it out again. A stream that only it had stayed away, whole on its disk. With four machines, the finder saw the attempt stop the catalog, and the next `recover` mend it.
 

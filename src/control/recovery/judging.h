@@ -1,6 +1,7 @@
 #pragma once
 
-// What the nodes' states say about the need for a recovery, and about its progress. None of it changes anything.
+// What the nodes' states say about the need for a recovery, and about its progress. None of it changes
+// anything.
 
 #include <algorithm>
 #include <ranges>

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/recovery/judging.h"
 #include "control/recovery/last_changes.h"
+#include "control/recovery/late_machines.h"
 #include "control/recovery/rebuilding.h"
 
 namespace seamgrid {
@@ -94,7 +95,8 @@ RecoveryReport Recovery::examine() {
   now.check_any_answers();
   RecoveryReport report;
   std::map<NodeId, Answer<NodeStatus>> unknown;
-  for (const Time deadline = Clock::now() + kStatusTimeout;; std::this_thread::sleep_for(kRecoveryPollPeriod)) {
+  for (const Time deadline = Clock::now() + kStatusTimeout;;
+       std::this_thread::sleep_for(kRecoveryPollPeriod)) {
     unknown = newcomers(cluster_, now);
     if (seeks_admission(unknown)) unknown = newcomers(cluster_, now);
     report.missing.clear();
@@ -102,6 +104,10 @@ RecoveryReport Recovery::examine() {
       if (!node.reply && is_expected(now, id)) report.missing.push_back(id);
     }
     if (report.missing.empty() || Clock::now() > deadline) break;
+  }
+  for (const auto& [id, node] : unknown) {
+    if (node.reply && catalog_is_sound(now))
+      check_has_no_later_recovery(now.catalog, id, node.reply->catalog);
   }
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
   std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);

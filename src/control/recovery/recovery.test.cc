@@ -1,7 +1,7 @@
+#include <gmock/gmock.h>
+
 #include "control/recovery/judging.h"
 #include "control/recovery/rebuilding.h"
-
-#include <gmock/gmock.h>
 
 namespace seamgrid {
 namespace {
