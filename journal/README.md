@@ -52,6 +52,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The kernel for version 2 of the rule](decisions/kernel-2.md)
 - [The kernel](decisions/kernel.md)
 - [`recover` replays etcd's files](decisions/last-changes.md)
+- [A late machine whose history can't be joined is refused](decisions/late-machines.md)
 - [A replica that is merely late, and what a batch costs it](decisions/late-replicas.md)
 - [Decoding a window while its rounds come](decisions/legs.md)
 - [Who owns a local cluster](decisions/local-clusters.md)
@@ -63,6 +64,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Compiling models](decisions/models.md)
 - [Host names, and links that heal](decisions/names-and-redials.md)
 - [The node's loop, and the night as a whole](decisions/node-loop.md)
+- [A live cluster mixes only with 0.4.0](decisions/older-programs.md)
 - [One cadence for a job's rounds](decisions/one-cadence.md)
 - [One stream runner, which the simulator runs](decisions/one-stream-runner.md)
 - [A device checks and reserves first, and fences last](decisions/opening.md)
