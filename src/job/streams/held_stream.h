@@ -37,6 +37,7 @@ class HeldStream {
   virtual Time rests_until(Time now, Duration longest_rest) const = 0;
   /// For any thread. A head gets its substreams' news, and a substream the rest. Returns whether it needs a
   /// `tick` at once.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a joiner moves from it.
   virtual bool on_stripe_message(NodeId /*from*/, StripeMail::Message /*message*/) { return false; }
   /// Lets go of the stream, as if this process had died.
   virtual void drop() = 0;

@@ -84,11 +84,12 @@ void StripeDealer::on_news(NodeId from, SubstreamNews news, Time now) {
   const WorkerId id{from, news.substream};
   Worker& worker = workers_[id];
   worker.heard_at = now;
+  std::vector<Attempt>& attempts = attempts_[from];  // Each worker's machine has these, even if this throws.
   for (SegmentFindings& segment : news.segments) {
     if (segment.extent.rounds == 0 || segment.end() > layout_.end)
       throw Error("findings lie outside the stream");
     const uint64_t stripe = layout_.corrector(segment.extent.first.round);
-    for (Attempt& attempt : attempts_[from]) {
+    for (Attempt& attempt : attempts) {
       if (attempt.substream != news.substream || attempt.stripe != stripe) continue;
       attempt.longest_wait = std::max(attempt.longest_wait, now - attempt.awaited_from);
       attempt.awaited_from = std::max(now, due(std::min(segment.end(), layout_.end - 1)));
