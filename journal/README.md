@@ -139,6 +139,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [Where units' time goes in service](measurements/repeated-windows.md)
 - [Scaling out](measurements/scaling.md)
 - [What a workload takes](measurements/sizing.md)
+- [Slow commands and calls](measurements/slow-calls.md)
 - [Many streams late together](measurements/stalls.md)
 - [Cells and stripes on 25 machines and more](measurements/twenty-five-machines.md)
 - [The other ways in](measurements/ways-in.md)
@@ -845,6 +846,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [One unexplained toric shot took minutes, and stopped other streams](bugs/results/bug-one_unexplained_shot_stalls_no_other_stream.md)
 - [Others' rows dropped out of a `stats.csv` with other columns](bugs/results/bug-others_rows_are_kept_whatever_the_columns.md)
 - [`predict` ignored a group's umask](bugs/results/bug-outputs_respect_a_groups_umask.md)
+- [Python's stats got fits that their directory was refused](bugs/results/bug-pythons_stats_are_fitted_as_their_directory.md)
 - [Commands succeeded though their output was lost](bugs/results/bug-results_that_cant_be_printed_fail_the_command.md)
 - [Rows appended during a save were dropped](bugs/results/bug-rows_added_during_a_save_are_kept.md)
 - [Rows that were added to an older view of `stats.csv` were lost or miscounted](bugs/results/bug-rows_added_to_an_older_view_are_kept.md)
@@ -866,6 +868,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 ### Splitting
 
 - [A job's runs of splitting were lost with its lead](bugs/splitting/bug-a_lost_lead_loses_no_runs_of_splitting.md)
+- [Giving up a split's plan corrupted the heap](bugs/splitting/bug-giving_up_a_plan_corrupts_no_heap.md)
 - [Splitting took more than its user's share](bugs/splitting/bug-long_runs_of_splitting_starve_no_other_user.md)
 - [One refused task cost all others their estimates](bugs/splitting/bug-one_refused_task_costs_no_other_its_estimate.md)
 - [Many rare bursts make splitting slow](bugs/splitting/bug-rare_bursts_cost_splitting_little_work.md)

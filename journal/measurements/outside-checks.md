@@ -124,3 +124,23 @@ refused large noise tables. `base/unpacker.h` reads straight into the fields ins
 control, node, client, pool, offline and sweep tests gave one report, over and over: httplib's threads reading one of its own statics.
 So it hides nothing of ours today. The reports came from the nodes that tests start. Those go to the nodes' logs and fail no test;
 `TSAN_OPTIONS=log_path=...` collects them. Both gaps have [since been closed](../bugs/tests/bug-some_checks_are_not_in_ci.md#the-sanitizers).
+
+## Earlier testers' scripts, run again
+
+A model that wrote none of the code ran 290 scripts of earlier bugs at 01134ab1, and 17 of their controls. Three or four ran at once on three cores, while the machine's load was over 100. The two that need Slurm were left out.
+
+284 scripts and 15 controls passed. No failure showed a loss or a wrong answer.
+
+| Failed | Cause |
+|---|---|
+| `a_users_cores_include_her_jobs` | The product: the night's record wasn't built yet. It passes at d1132ccd. |
+| `recover_keeps_every_run_of_a_job`, `recover_keeps_the_fuller_estimate`, and the control of `recover_ends_though_the_newest_node_is_starting` | The scripts: they expect two histories where copies now wait. [Their replacements](changed-tests.md) are in CI. |
+| `a_full_journal_frees_what_is_deleted` | The script: its own `fallocate` of all free bytes failed, probably because the node wrote meanwhile. It passed one run at d1132ccd. |
+| `a_power_loss_starts_no_storm_of_takeovers` | The load: it found the machine too busy before any fault. It wasn't run again. |
+| `a_job_resumes_when_its_links_heal` (1.0 s against 0.7), and the control of `two_deaths_add_no_lag_beyond_the_takeover` (411 ms against 300) | Probably the load, but that isn't shown. The first passed one run at d1132ccd. |
+
+## The night's record
+
+60 users each submitted a job to three local nodes with TLS, at d6883beb. One node was killed, and started again. The users' `core_seconds` added up to 1.02 times the CPU time of all the cluster's processes in `/proc`, with clocked, counted, split and extended jobs.
+With only counted jobs, it was 1.04. Both are single runs. A restart of all nodes changed no figure, and `job list` showed the failed job with its reason, and each clocked job's p99.
+In Chromium, the page's column of reasons was out of view, and the page listed only the last 20 jobs that had ended. Both were changed.
