@@ -221,10 +221,10 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(
   return handle;
 }
 
-Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
-                               std::function<void()> on_readable,
-                               const std::function<void(Round)>& on_acknowledged, Duration timeout,
-                               bool waits, double load) {
+Client::AwaitEnds Client::take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
+                                    std::function<void()> on_readable,
+                                    const std::function<void(Round)>& on_acknowledged, Duration timeout,
+                                    bool waits, double load) {
   const std::shared_ptr<ClientThread> chosen = state()->thread_of(stream, load);
   const Timeout in_all(Clock::now(), timeout);
   // Whichever wins first, the cursor is within what the producer finds: only saved rounds are corrected.
@@ -232,12 +232,18 @@ Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr
   const auto consumer =
       std::make_shared<ConsumerHandle>(state(), stream, model, std::move(on_readable), std::nullopt, waits);
   producer->watch(on_acknowledged);
-  wait_until_open(*state(), *producer, in_all.deadline - Clock::now());
-  wait_until_open(*state(), *consumer, in_all.deadline - Clock::now());
-  Ends ends{std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
-            producer->last()};
-  if (waits) ends.read_from = std::bind_front(&ConsumerHandle::read_from, consumer.get());
-  return ends;
+  return [client = state(), producer, consumer, in_all, waits](Duration patience) -> std::optional<Ends> {
+    if (Clock::now() >= in_all.deadline) {
+      wait_until_open(*client, *producer, {});
+      wait_until_open(*client, *consumer, {});
+    } else if (!producer->wait_until_open(patience) || !consumer->wait_until_open(patience)) {
+      return std::nullopt;
+    }
+    Ends ends{std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
+              producer->last()};
+    if (waits) ends.read_from = std::bind_front(&ConsumerHandle::read_from, consumer.get());
+    return ends;
+  };
 }
 
 bool Client::approach(const StreamRecord& stream, double load) {

@@ -187,12 +187,14 @@ class Client {
     /// further on, where an earlier consumer has stopped. Call it only while the consumer exists.
     std::function<void(const Position&)> read_from;
   };
-  /// Opens both ends of a stream whose record and model the caller has, so it needs the stream's replicas but
-  /// no catalog. It gives up after `timeout`, and outbids nobody from then on. With `waits`, see `read_from`.
+  /// Waits at most so long for both ends, and gives them once. Dropping it withdraws the bid.
+  using AwaitEnds = std::function<std::optional<Ends>(Duration)>;
+  /// Starts to open both ends of a stream whose record and model the caller has, so it needs the stream's
+  /// replicas but no catalog. After `timeout` the result throws `Unavailable`. With `waits`, see `read_from`.
   /// `load` is the share of a loop that the stream should take.
-  Ends take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
-                 std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged,
-                 Duration timeout, bool waits, double load);
+  AwaitEnds take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
+                      std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged,
+                      Duration timeout, bool waits, double load);
   /// Connects to the stream's replicas, if it hasn't. Returns whether a majority of them answers by now.
   bool approach(const StreamRecord& stream, double load);
   /// Discards the stream, unread rounds included. Does nothing if there is none.

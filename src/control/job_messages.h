@@ -29,7 +29,9 @@ struct JobCursor {
   Blob rest;
   /// Of a striped stream's head, which has no rounds: how far the whole stream is counted.
   std::optional<uint64_t> joined;
-  SG_FIELDS(done, tally, rest, joined)
+  /// In place of all else, in a spare baton that adds to the saved cursor. It is never saved.
+  Blob brief;
+  SG_FIELDS(done, tally, rest, joined, brief)
 };
 
 /// A job's stream, as one replica sees it. Its cursor may be behind the others', but is never wrong: a tally

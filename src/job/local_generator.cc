@@ -20,9 +20,13 @@ class ClientAccess final : public StreamAccess {
   explicit ClientAccess(Client& client) : client_(client) {}
 
   HeldStream::Open opener(Wanted wanted) override {
-    return [this, wanted = std::move(wanted)](const auto& on_readable, const auto& on_acknowledged) {
+    // No bid keeps a thread, or those for a dead machine's streams would be made in waves.
+    constexpr Duration kWait = std::chrono::milliseconds(2);
+    return [=, this, bid = std::make_shared<Client::AwaitEnds>()](const auto& on_readable,
+                                                                  const auto& on_acknowledged) {
       const auto& [stream, model, timeout, waits, load] = wanted;
-      return client_.take_over(stream, model, on_readable, on_acknowledged, timeout, waits, load);
+      if (!*bid) *bid = client_.take_over(stream, model, on_readable, on_acknowledged, timeout, waits, load);
+      return (*bid)(kWait);
     };
   }
   bool approach(const StreamRecord& stream, double load) override { return client_.approach(stream, load); }

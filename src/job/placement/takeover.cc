@@ -203,6 +203,7 @@ void Takeover::look_at_shares() {
     streams_.have_new_claims = true;
   }
   looked_at_ = called_at_ - stalled_;
+  for (auto& [heir, batons] : std::exchange(unsent_batons_, {})) send_(heir, std::move(batons));
 }
 
 std::pair<double, size_t> Takeover::look_at(FollowedRun& run) {
@@ -496,7 +497,6 @@ void Takeover::send_beats(Time now) {
     beat.vitals.forgone = forgone_;
     send_(node, std::move(beat));
   }
-  for (auto& [heir, batons] : std::exchange(unsent_batons_, {})) send_(heir, std::move(batons));
 }
 
 }  // namespace seamgrid

@@ -107,7 +107,7 @@ class Takeover {
   Duration turns_before(const KnownStream& stream, const Watch& watch, Time now) const;
   /// Returns the sum of its clocked streams' lateness, and their number.
   std::pair<double, size_t> look_at(FollowedRun& run);
-  /// Its heirs get its spare baton with the next beat.
+  /// Its heirs get its spare baton at the next look.
   void bequeath(const KnownStream& stream);
   void name_heirs(Time now);
   /// `bequeathed` is the work that each first heir gets.

@@ -48,10 +48,9 @@ struct TakeoverPolicy {
   static constexpr Duration kWhileOpening = Ms(2000);
   static constexpr Duration kNameHeirsEvery = Ms(500);
   static constexpr Duration kRestPerHeir = Ms(1);
-  /// A stream's heirs are sent a baton this often, since all that follows it would be decoded again. With
-  /// many streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
-  static constexpr Duration kBatonEvery = Ms(100);
-  static constexpr Duration kRestPerBaton = Ms(1);
+  /// A stream's heirs are sent a baton every 50 ms, since all that follows it would be decoded again. With
+  /// many streams, they wait this long for each.
+  static constexpr Duration kRestPerBaton = std::chrono::microseconds(200);
   static constexpr Duration kCursorAge = Ms(1000);
   /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
   /// replica's promise carries a long tail of rounds.
@@ -194,7 +193,7 @@ struct TakeoverPolicy {
   static_assert(2 * kBeat < kSilence && kSilence < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
-  static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
+  static_assert(kProbation.first >= kShortenedBy * kProving);
   static_assert(kLatenessMemory < kProbation.first && kKeepingUp < kOverloaded);
   static_assert(kSteady.times < kUnsteady.times && kSteady.plus < kUnsteady.plus);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);

@@ -43,7 +43,9 @@ Spell HeldStream::spell_before_start(Time now) const {
 
 void HeldStream::take_baton(StreamFigures& figures, const Position& end) {
   if (!baton_ || baton_->size() == 0 || figures.done) return;
-  StreamFigures passed = StreamFigures::in(unpack<JobCursor>(baton_->view()));
+  const auto baton = unpack<JobCursor>(baton_->view());
+  StreamFigures passed = baton.brief.size() == 0 ? StreamFigures::in(baton) : figures;
+  if (baton.brief.size() != 0) passed.add(unpack<BriefFigures>(baton.brief.view()));
   const Position at = passed.checker.deliveries.position;
   if (at < figures.checker.deliveries.position || at > end) return;
   figures = std::move(passed);

@@ -169,8 +169,10 @@ void JobStream::end_when_drained(Time now) {
 
 Blob JobStream::spare_baton() try {
   if (!is_feeding() && stage_ != Stage::kStopped) return {};
-  const std::optional<Cursor> cursor = runner_.reader().cursor_if_sound();
-  return cursor ? Blob(cursor->state) : Blob();
+  // A stream that goes on saves its other figures in its cursors.
+  const bool is_brief = is_feeding();
+  return runner_.reader().read_if_sound(
+      [&] { return is_brief ? statistics_->brief().baton() : Blob(make_cursor().state); });
 } catch (const std::exception&) {
   return {};  // Saving the cursor will meet the same trouble.
 }

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
 constexpr Duration kHurriedTick = std::chrono::microseconds(500);
+/// Many that move at once would otherwise take a core, just when their streams need it to catch up.
+constexpr Duration kRestPerMove = std::chrono::microseconds(20);
 /// A stream that is doing well is tended more seldom, the more there are.
 constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);
@@ -340,6 +342,7 @@ void RunShare::tick() {
   while (const std::optional<size_t> index = rests_.pop(now)) due.emplace_back(*index, streams_.at(*index));
   lock.unlock();
   for (const auto& [index, held] : due) tend(index, held);
+  make_spare_batons(now);
   ticker_.post_at(ticker_.now() + kTick, [this] { tick(); });
 }
 
@@ -355,7 +358,8 @@ void RunShare::hurry() {
   is_hurrying_ = !moving.empty();
   lock.unlock();
   for (const auto& [index, held] : moving) tend(index, held);
-  if (!moving.empty()) ticker_.post_at(ticker_.now() + kHurriedTick, [this] { hurry(); });
+  if (!moving.empty())
+    ticker_.post_at(ticker_.now() + kHurriedTick + kRestPerMove * std::ssize(moving), [this] { hurry(); });
 }
 
 std::optional<RunClock> RunShare::clock_of(uint32_t index) {
@@ -391,10 +395,8 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   }
   const bool counts = stream.has_started() && run_->streams[index].plan.awaits_errors();
   const uint64_t errors = counts ? stream.checker().deliveries().tally.errors : 0;
-  Blob spare = spare_baton(*held, streams, ticker_.now());
 
   lock.lock();
-  if (spare.size() != 0) untold_.spare_batons[index] = std::move(spare);
   if (counts) count_own_errors(index, errors);
   if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
   const StreamsPace pace = stream.is_over() ? StreamsPace{} : stream.take_pace();
@@ -410,15 +412,26 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   if (spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
 }
 
-Blob RunShare::spare_baton(Held& held, size_t streams, Time now) {
-  const Duration period =
-      std::max(TakeoverPolicy::kBatonEvery, TakeoverPolicy::kRestPerBaton * int64_t(streams));
-  if (period >= TakeoverPolicy::kCursorAge || now < held.spared_at + period || !held.stream.has_started())
-    return {};
-  const Round delivered = held.stream.checker().deliveries().position.round;
-  if (std::exchange(held.spared_round, delivered) == delivered) return {};
-  held.spared_at = now;
-  return held.stream.spare_baton();
+void RunShare::make_spare_batons(Time now) {
+  std::unique_lock lock(mutex_);
+  if (now < spared_at_ + TakeoverPolicy::kRestPerBaton * std::ssize(streams_)) return;
+  spared_at_ = now;
+  const std::vector<std::pair<uint32_t, std::shared_ptr<Held>>> all(streams_.begin(), streams_.end());
+  lock.unlock();
+  std::map<uint32_t, Blob> batons;
+  for (const auto& [index, held] : all) {
+    const std::lock_guard tending(held->tending);
+    if (held->record.replicas.size() == 1 || !held->stream.has_started()) continue;
+    const Round delivered = held->stream.checker().deliveries().position.round;
+    if (std::exchange(held->spared_round, delivered) == delivered) continue;
+    if (Blob baton = held->stream.spare_baton(); baton.size() != 0)
+      batons.emplace_hint(batons.end(), index, std::move(baton));
+  }
+  if (batons.empty()) return;
+  lock.lock();
+  batons.merge(untold_.spare_batons);
+  untold_.spare_batons = std::move(batons);
+  on_news_();
 }
 
 void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {

@@ -60,8 +60,7 @@ class RunShare : public Share {
     const StreamRecord record;
     std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
     HeldStream& stream = *owner;
-    Time spared_at;  ///< `tending` guards it too, like the next.
-    Round spared_round = 0;
+    Round spared_round = 0;  ///< Of its last spare baton. `tending` guards it too.
     // The share's lock guards these.
     Round backlog = 0;
     std::optional<Leeway> leeway;
@@ -77,8 +76,8 @@ class RunShare : public Share {
   /// Tends the streams that are moving, for as long as there are any.
   void hurry();
   void tend(uint32_t index, const std::shared_ptr<Held>& held);
-  /// Empty unless one is due. `streams` is how many it has.
-  static Blob spare_baton(Held& held, size_t streams, Time now);
+  /// Of all streams at once, so that each heir gets one mail.
+  void make_spare_batons(Time now);
   // These need the lock.
   void add_stream(const StreamRecord& stream, std::optional<Time> last_progress);
   /// Nothing while the stream must wait for it.
@@ -111,6 +110,7 @@ class RunShare : public Share {
   std::vector<ErrorShare> error_shares_;  ///< By point.
   JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
   Time heard_at_;
+  Time spared_at_;
   StreamsPace pace_;  ///< Invariant: its backlog is the sum of those in `streams_`.
   std::optional<RunClock> clock_;
   Time clock_known_at_;

@@ -86,6 +86,26 @@ void StreamTimeline::double_interval() {
   interval_s *= 2;
 }
 
+Blob BriefFigures::baton() const { return Blob(pack(JobCursor{.brief = Blob(pack(*this))})); }
+
+void StreamFigures::add(const BriefFigures& brief) {
+  check_counts(brief.checker.deliveries.tally);
+  const Round rounds = brief.checker.deliveries.delivered -
+                       std::min(brief.checker.deliveries.delivered, checker.deliveries.delivered);
+  std::vector<LateRounds::Spell> later = brief.late;
+  const auto known_ticks =
+      static_cast<uint64_t>(from_seconds(std::max(last_arrival_s, 0.0)) / LateRounds::kTick);
+  std::erase_if(later, [&](const LateRounds::Spell& spell) { return spell.end <= known_ticks; });
+  Round late_rounds = 0;
+  for (const LateRounds::Spell& spell : later) late_rounds = std::min(rounds, late_rounds + spell.rounds);
+  late.add(LateRounds(std::move(later)));
+  const Duration worst(brief.worst_lag_ns);
+  if (late_rounds != 0) lag.add(worst, late_rounds);
+  if (late_rounds != rounds) lag.add(std::min<Duration>(worst, LateRounds::kLate), rounds - late_rounds);
+  offers.refused = std::max(offers.refused, brief.refused);
+  checker = brief.checker;
+}
+
 Cursor StreamFigures::cursor(bool is_head) const {
   Stored stored{
       .failure = failure.substr(0, kLongestFailure),

@@ -30,6 +30,17 @@ struct StreamTimeline {
   void double_interval();
 };
 
+/// What a stream's figures have gained since its last cursor but one, in about a tenth of a cursor's bytes.
+struct BriefFigures {
+  Checker::Saved checker;
+  Round refused = 0;  ///< In all.
+  int64_t worst_lag_ns = 0;
+  std::vector<LateRounds::Spell> late;
+  SG_FIELDS(checker, refused, worst_lag_ns, late)
+
+  Blob baton() const;
+};
+
 /// All that is known of a job's stream, whichever generators ran it. It is saved with the cursor, so it lasts
 /// exactly as long as the shots that it covers.
 struct StreamFigures {
@@ -60,6 +71,9 @@ struct StreamFigures {
   Round refused_after_moves = 0;
   uint64_t stripes_sent_again = 0;  ///< Of a head.
 
+  /// Goes on to the end of `brief`, which must be no earlier. The rounds between are taken to have been as
+  /// late as it allows, so the lag can only seem worse than it was.
+  void add(const BriefFigures& brief);
   /// The histograms and late rounds are as fine as fits. Throws `Error` if the rest doesn't.
   Cursor cursor(bool is_head = false) const;
   /// An empty one gives the start of a stream, and one with only a tally gives just that. Throws `Error` if

@@ -74,13 +74,26 @@ void StreamStatistics::take_delays() {
   (is_excused_ ? figures_.lag_after_moves : figures_.lag).add(delays.lag);
   figures_.age.add(delays.age);
   figures_.late.add(delays.late);
+  for (Recent& recent : recent_) {
+    recent.worst_lag = std::max(recent.worst_lag, delays.lag.max());
+    recent.late.add(delays.late);
+  }
   figures_.longest_gap = std::max(figures_.longest_gap, delays.longest_gap);
   figures_.last_arrival_s = std::max(figures_.last_arrival_s, to_seconds(delays.last_arrival - start_));
+}
+
+BriefFigures StreamStatistics::brief() {
+  const std::lock_guard lock(mutex_);
+  take_delays();
+  const Recent& recent = recent_.front();
+  return {checker_.save(), earlier_offers_.refused + work_.offers.refused, recent.worst_lag.count(),
+          recent.late.spells()};
 }
 
 StreamFigures StreamStatistics::figures(const Histogram& making_delays, const Histogram& ack_delays) {
   const std::lock_guard lock(mutex_);
   take_delays();
+  recent_ = {std::move(recent_.back()), {}};
   if (Checker::Saved checked = checker_.save();
       checked.deliveries.position >= figures_.checker.deliveries.position)
     figures_.checker = std::move(checked);

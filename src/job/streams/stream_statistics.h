@@ -28,6 +28,8 @@ class StreamStatistics {
   /// The figures with what the checker has counted by now, and these delays since the last call. The checker
   /// must accept nothing meanwhile.
   StreamFigures figures(const Histogram& making_delays, const Histogram& ack_delays);
+  /// The same holds for this, which costs far less.
+  BriefFigures brief();
 
   StreamsPace take_pace() { return {pace_.backlog, std::exchange(pace_.lag, {})}; }
   /// `note` isn't needed before then.
@@ -48,6 +50,12 @@ class StreamStatistics {
   mutable SpinFirstMutex mutex_;  ///< Guards all below.
   /// As the cursor had them, plus what has been taken from the checker and sampled since.
   StreamFigures figures_;
+  /// Since the last call of `figures` but one, and since the last.
+  struct Recent {
+    Duration worst_lag{};
+    LateRounds late;
+  };
+  std::array<Recent, 2> recent_;
   Work work_;                                    ///< As of the last `note`.
   Time start_ = clock_.times().start;            ///< As of then too.
   bool is_excused_ = vacant_since_.has_value();  ///< The lag is that of a move.

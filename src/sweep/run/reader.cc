@@ -159,9 +159,9 @@ void Reader::confirm_if_sound() {
   if (consumer_ && !is_torn_) consumer_->confirm(make_cursor_());
 }
 
-std::optional<Cursor> Reader::cursor_if_sound() {
+Blob Reader::read_if_sound(const std::function<Blob()>& make) {
   const std::lock_guard lock(mutex_);
-  return is_torn_ ? std::nullopt : std::optional(make_cursor_());
+  return is_torn_ ? Blob() : make();
 }
 
 bool Reader::all_saved() {

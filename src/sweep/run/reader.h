@@ -53,8 +53,8 @@ class Reader {
   void confirm_again();
   /// The same, unless the checker's counts may be unsound.
   void confirm_if_sound();
-  /// Gives the cursor instead of saving it, unless the checker's counts may be unsound.
-  std::optional<Cursor> cursor_if_sound();
+  /// Calls `make` while the checker accepts nothing. Empty if the checker's counts may be unsound.
+  Blob read_if_sound(const std::function<Blob()>& make);
   /// Whether the cluster has the last one. Throws `Error` if the consumer has failed.
   bool all_saved();
   /// Reads nothing more, and lets go of the consumer.
