@@ -11,8 +11,9 @@ using namespace std::chrono_literals;
 
 /// Runs a stream by two generators that hand it over whenever it has delivered anything. Each spell finds
 /// some hundreds of rounds due. `carry` sees each baton. A spell is freed while the threads that it shared
-/// run on.
-StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob&)>& carry) {
+/// run on. If they `die`, each leaves only its last spare baton.
+StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob&)>& carry,
+                           bool die = false) {
   FakeCluster cluster;
   cluster.plant("s", plan.device->model, {});
   RunWorkers workers(1);
@@ -26,17 +27,20 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
       };
       return ends;
     };
-    JobStream stream("s", plan, std::make_shared<PointCounts>(),
-                     {generator % 2, baton ? std::optional(Clock::now()) : std::nullopt, baton.has_value()},
-                     open, workers);
+    JobStream stream(
+        "s", plan, std::make_shared<PointCounts>(),
+        {generator % 2, baton ? std::optional(Clock::now()) : std::nullopt, baton.has_value(), die}, open,
+        workers);
     const RunClock clock{Clock::now() - 53s * (generator + 1)};
     if (baton) stream.pass(*baton);
+    Blob spare;
     for (Time now = Clock::now(); !stream.is_over(); now += 20ms) {
-      if (stream.has_delivered()) stream.release(now);
+      if (stream.has_delivered() && !die) stream.release(now);
+      if (stream.has_delivered() && die && (spare = stream.spare_baton()).size() != 0) stream.drop();
       stream.tick(now, clock);
       std::this_thread::yield();
     }
-    baton = stream.own_baton();
+    baton = spare.size() != 0 ? spare : stream.own_baton();
     if (baton) carry(*baton);
   }
   return StreamFigures::in(unpack<JobCursor>(cluster.cursor_of("s").state));
@@ -68,6 +72,30 @@ TEST_F(Batons, ChangeNoCountAndExcuseNoLag) {
   EXPECT_EQ(figures.lag.count(), 7000);
   ASSERT_GT(figures.generators.size(), 2);
   EXPECT_EQ(std::ranges::adjacent_find(figures.generators), figures.generators.end());
+}
+
+TEST_F(Batons, ThatAreSpareChangeNoCountAndLoseNoLateRound) {
+  size_t passed = 0;
+  const StreamFigures figures = run_in_relay(
+      plan, [&](Blob&) { ++passed; }, /*die=*/true);
+  EXPECT_TRUE(counts_alike(figures));
+  EXPECT_GT(passed, 2);
+  EXPECT_EQ(figures.lag.count() + figures.lag_after_moves.count(), 7000);
+}
+
+TEST(BriefFigures, CountTheRoundsSinceTheCursorAsLateAsTheyMayHaveBeen) {
+  StreamFigures figures{.last_arrival_s = 1, .late = LateRounds({{4, 5, 7}})};
+  figures.checker.deliveries.delivered = 1000;
+  BriefFigures brief{.refused = 3, .worst_lag_ns = 80'000'000, .late = {{4, 5, 7}, {22, 23, 10}}};
+  brief.checker.deliveries.delivered = 1100;
+  figures.add(brief);
+  EXPECT_EQ(figures.late.spells(), brief.late);
+  EXPECT_EQ(figures.lag.count(), 100);
+  EXPECT_EQ(figures.lag.max(), 80ms);
+  EXPECT_LT(figures.lag.quantile(0.9), 51ms);
+  EXPECT_GT(figures.lag.quantile(0.91), 51ms);
+  EXPECT_EQ(figures.offers.refused, 3);
+  EXPECT_EQ(figures.checker.deliveries.delivered, 1100);
 }
 
 TEST_F(Batons, MayBeLostOrStale) {

@@ -326,6 +326,29 @@ TEST_F(FourFullMachines, GiveWorkToOneThatReturnsAsSoonAsItIsFit) {
   EXPECT_GT(work_on(4), 0.4);
 }
 
+TEST_F(FiveMachines, AreFilledOnlySoFarForTwoThatAreHopeless) {
+  constexpr double kEven = 0.36;  // Three would be 60% busy.
+  machines[0].delay = machines[1].delay = 60ms;
+  for (int step = 0; step < 600; ++step) {
+    for (Machine& machine : machines) machine.takeover->on_node({.busy = kEven * work_on(machine.id)});
+    if (step == 200) takeovers = hand_overs = 0;
+    run_for(100ms);
+  }
+  for (const NodeId id : {0, 1}) EXPECT_LT(work_on(id), 0.7);
+  EXPECT_LE(kEven * (5 - work_on(0) - work_on(1)) / 3, Policy::kFull * (1 + Policy::kSlackWhenBusy));
+  EXPECT_EQ(takeovers + hand_overs, 0);
+}
+
+TEST_F(FiveMachines, StillRelieveAHopelessOneAfterAnOverload) {
+  machines[0].delay = 1h;
+  run_for(2s);
+  for (const NodeId id : {1, 2, 3, 4}) machines[id].delay = 200ms;
+  run_for(3s);
+  for (const NodeId id : {1, 2, 3, 4}) machines[id].delay = {};
+  run_for(60s);
+  EXPECT_LT(work_on(0), 0.6);
+}
+
 TEST_F(FiveMachines, ShunNoThirdThatOnlyStallsALittle) {
   machines[0].stopped_in_100_ms = machines[1].stopped_in_100_ms = 40ms;
   run_for(3s);

@@ -103,6 +103,7 @@ void StreamFigures::add(const BriefFigures& brief) {
   if (late_rounds != 0) lag.add(worst, late_rounds);
   if (late_rounds != rounds) lag.add(std::min<Duration>(worst, LateRounds::kLate), rounds - late_rounds);
   offers.refused = std::max(offers.refused, brief.refused);
+  if (is_a_time(brief.clocked_seconds)) clocked_seconds = std::max(clocked_seconds, brief.clocked_seconds);
   checker = brief.checker;
 }
 

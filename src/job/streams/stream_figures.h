@@ -36,7 +36,8 @@ struct BriefFigures {
   Round refused = 0;  ///< In all.
   int64_t worst_lag_ns = 0;
   std::vector<LateRounds::Spell> late;
-  SG_FIELDS(checker, refused, worst_lag_ns, late)
+  double clocked_seconds = 0;
+  SG_FIELDS(checker, refused, worst_lag_ns, late, clocked_seconds)
 
   Blob baton() const;
 };

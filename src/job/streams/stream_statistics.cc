@@ -87,7 +87,7 @@ BriefFigures StreamStatistics::brief() {
   take_delays();
   const Recent& recent = recent_.front();
   return {checker_.save(), earlier_offers_.refused + work_.offers.refused, recent.worst_lag.count(),
-          recent.late.spells()};
+          recent.late.spells(), figures_.clocked_seconds};
 }
 
 StreamFigures StreamStatistics::figures(const Histogram& making_delays, const Histogram& ack_delays) {
