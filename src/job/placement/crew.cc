@@ -64,8 +64,8 @@ bool Crew::wants_room(Time now) const {
 }
 
 bool Crew::is_a_better_place(const Vitals& peer) const {
-  return peer.health == Health::kFit ||
-         (peer.health == Health::kLate && Policy::kLate.at(peer.lateness.worst()) < gauge_.own().worst());
+  if (peer.health != Health::kLate) return peer.health == Health::kFit;
+  return peer.is_relieved || Policy::kLate.at(peer.lateness.worst()) < gauge_.own().worst();
 }
 
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {

@@ -55,7 +55,7 @@ class Crew {
   bool is_busy() const { return busy_ >= TakeoverPolicy::kBusy; }
   /// In other cells: it is busy and lacks the help of some mate, or is nearly full.
   bool wants_room(Time now) const;
-  /// It is fit, or has a share and is far less late than this machine.
+  /// It is fit, or its capacity allows for its lateness, or it is far less late than this machine.
   bool is_a_better_place(const Vitals& peer) const;
   /// Whether that peer may be handed streams of that run.
   bool welcomes(NodeId peer, RunTag run, Time now) const;

@@ -12,31 +12,34 @@ void Relief::step(Duration gap, double busy, double work, Time now) {
   if (!gauge_.usual()) return void(delayed_at_ = now);
   for (const auto& [node, vitals] : peers_.present_mates(now)) busy += vitals->busy;
   cell_busy_ = std::lerp(busy, cell_busy_, Policy::fading(gap, Policy::kLatenessMemory));
-  plead(gap, now);
+  plead(gap, /*is_empty=*/work == 0, now);
   const double needed = share_needed(work, now);
   const double share = plea_ == 0 ? 1 : std::max(share_left(now), needed);
-  // Each change moves streams.
+  // Each change moves streams. An old plea may be met only now, and is then no reason for that.
+  if (share < share_ && !is_late_ && work != 0) return;
   if (share == 0 || share == 1 || overloaded_at_ == now || std::abs(share - share_) >= Policy::kShareStep)
     share_ = share;
   SG_CHECK(plea_ == 0 || (plea_ >= Policy::kBusy && plea_ <= Policy::kFullest));
 }
 
-void Relief::plead(Duration gap, Time now) {
+void Relief::plead(Duration gap, bool is_empty, Time now) {
   is_late_ = gauge_.stalls() || gauge_.passes(Policy::kLate);
   if (!is_late_) late_since_ = now;
   if (gauge_.stalls() || (is_late_ && gauge_.just_passed(Policy::kCalm))) delayed_at_ = now;
   if (plea_ == 0) {
     // Its mates' lateness is a beat or two older than its own, and may have the same cause.
-    if (now < late_since_ + 2 * Policy::kBeat) return;
+    if (now < late_since_ + 2 * Policy::kBeat && !(is_empty && gauge_.is_crowded())) return;
     probation_ = Policy::next_probation(probation_, probation_ + (now - freed_at_));
     plea_ = Policy::kBusy;
   }
   if (is_late_) {
     const double excess = std::max(0.0, gauge_.own().worst() - gauge_.usual()->streams);
     const double rise = Policy::kPleaPerSecond * std::max(0.0, excess - Policy::kTolerated) * to_seconds(gap);
-    plea_ = std::max(plea_ + rise, Policy::kBusy + Policy::kPleaAtOnce * excess);
-    if (gauge_.passes(Policy::kHopeless) || plea_ > Policy::kFull) plea_ = Policy::kFull;
-    if (gauge_.stalls()) plea_ = Policy::kFullest;
+    const double by_degrees =
+        std::min(std::max(plea_ + rise, Policy::kBusy + Policy::kPleaAtOnce * excess), Policy::kFull);
+    plea_ = std::max(plea_, gauge_.stalls()                    ? Policy::kFullest
+                            : gauge_.passes(Policy::kHopeless) ? Policy::kFull
+                                                               : by_degrees);
   } else if (!gauge_.is_crowded()) {
     plea_ = std::lerp(Policy::kBusy, plea_, Policy::fading(gap, Policy::kPleaMemory));
     if (now < delayed_at_ + probation_ || gauge_.passes(Policy::kCalm)) return;

@@ -27,7 +27,8 @@ class Relief {
   double share() const { return share_; }
 
  private:
-  void plead(Duration gap, Time now);
+  /// A machine that `is_empty` can't be late, so it pleads if its host is crowded.
+  void plead(Duration gap, bool is_empty, Time now);
   /// The `share` that everyone's pleas leave to this machine.
   double share_left(Time now) const;
   /// The least that keeps the mates below the work at which they were last overloaded. They may lack

@@ -335,7 +335,7 @@ TEST_F(FiveMachines, AreFilledOnlySoFarForTwoThatAreHopeless) {
     run_for(100ms);
   }
   for (const NodeId id : {0, 1}) EXPECT_LT(work_on(id), 0.7);
-  EXPECT_LE(kEven * (5 - work_on(0) - work_on(1)) / 3, Policy::kFull * (1 + Policy::kSlackWhenBusy));
+  EXPECT_LE(kEven * (5 - work_on(0) - work_on(1)) / 3, Policy::kFull * (1 + Policy::kSlack));
   EXPECT_EQ(takeovers + hand_overs, 0);
 }
 
@@ -347,6 +347,33 @@ TEST_F(FiveMachines, StillRelieveAHopelessOneAfterAnOverload) {
   for (const NodeId id : {1, 2, 3, 4}) machines[id].delay = {};
   run_for(60s);
   EXPECT_LT(work_on(0), 0.6);
+}
+
+TEST_F(FiveMachines, MoveNothingForALatenessThatEndedBeforeTheyCouldHelp) {
+  kill(4);
+  machines[0].delay = 60ms;
+  run_for(2s);
+  machines[0].delay = {};
+  run_for(2s);
+  machines[1].delay = 22ms;
+  run_for(1500ms);
+  machines[1].delay = {};
+  for (int step = 0; step < 100; ++step) {
+    run_for(100ms);
+    EXPECT_GT(work_on(1), 1);
+  }
+}
+
+TEST_F(FiveMachines, GiveNothingToOneThatReturnsOnACrowdedHost) {
+  kill(2);
+  run_for(1s);
+  start(2);
+  machines[2].misses_ticks = true;
+  run_for(30s);
+  EXPECT_EQ(streams_on(2), 0);
+  machines[2].misses_ticks = false;
+  run_for(30s);
+  EXPECT_GT(work_on(2), 0.75);
 }
 
 TEST_F(FiveMachines, ShunNoThirdThatOnlyStallsALittle) {

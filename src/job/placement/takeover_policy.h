@@ -119,7 +119,8 @@ struct TakeoverPolicy {
   /// A machine that passes this would be late with any share, and pleads for that at once.
   static constexpr Bound kHopeless{2, 0.6};
   /// One whose own stalls pass this makes every stream miss, so it may fill a majority further still.
-  static constexpr Bound kStalling{2, 0.2};
+  /// A machine that is only full stays below it.
+  static constexpr Bound kStalling{2, 0.3};
   static constexpr double kFullest = 0.7;
   /// So many machines always keep their whole shares.
   static constexpr size_t kFewest = 2;
