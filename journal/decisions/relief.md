@@ -37,3 +37,16 @@ These toys have no gauge of their units, so only the ceiling guards them. **They
 | A plea that only rises | One hiccup every five seconds emptied a machine in the end. |
 | Calling 40 ms an overload | No better, and twice the moves on one seed. |
 | On paper: every machine holds its own peak lateness, and all compare those | After a stall that all share, a truly slow machine would keep its streams until the others' peaks had faded. |
+
+## On real machines
+
+The first version ran on 25 virtual machines, and on five, of which half lost 2 to 5 of their 8 cores to their hosts. Neither run held, and the hosts differ too much between runs to compare their lag. The generators' logs showed these.
+
+| What was seen | Cure |
+|---|---|
+| A machine that was only full had stalls of 0.23 to 0.34, since its generator waited for cores. It passed for one that stalls outright, on and off, and three of five were emptied. | That bound rose from 0.2 to 0.3, where a machine that is slowed by 40% has 0.5. A plea no longer falls while its machine is late. |
+| A machine that had been calm for 5 s was emptied when another's probation ended, and filled again 3 s later. | A share falls only while its machine is late. |
+| Two of five returned machines were on crowded hosts. One got streams, and lost them within 4 s. | An empty machine pleads for its wake-ups alone. |
+| **Not cured:** beside three machines that had lost half of their cores, the other two were filled to 50%, and a quarter to a third of their rounds were late. Their knee was nearer 35 to 40%. | Tried on paper: adding the generator's CPU time to the gauge. That includes streams without a clock, which fill every core. |
+
+The cures are tested on toy generators, but their gain in lag hasn't been measured.
