@@ -45,7 +45,37 @@ A fifth unit for each machine passed, but no longer tested machines that are nea
 
 **A test that passed by luck.** `worst_lag_in` took a stream for stalled only if it got no correction at all. One that came just after the fault hid a stall of 3 s. It now looks at the second half of the time.
 
+## Many streams at once
+
+On 25 virtual machines a rack's loss still gave gaps of 585 and 682 ms, and lags of 975 and 1,135. The report showed the first correction of an heir's new streams 0.2 s after the death, and the last 0.5 s after.
+
+| Cause | Cure |
+|---|---|
+| A bid takes three commits, and kept one of 64 threads for that long. So 130 streams were taken in three waves. | A bid waits 2 ms at a time, and then lets the next one start. |
+| With 250 streams a baton was made every 250 ms, at a look that came as seldom, and then waited for a beat. All that followed it was judged again, and counted as late. | All batons are made every 50 ms, and sent at once. They leave out the histograms and the timeline, which the heir takes from the saved cursor. |
+
+A brief baton has the worst lag and the late spells since the last cursor but one. The heir counts the late rounds at that lag, and the rest at that or 50 ms. So a death can make the lag seem worse, and never better.
+
+Five virtual Zen 4 machines ran 620 streams at 0.6 of a cell's rates, and two lost power together. These are all the runs, in order.
+
+| Build | Longest gap, ms | Longest lag of a stream that was taken over: median; worst |
+|---|---|---|
+| Before | 538 | 519; 1,343 |
+| Both cures | 275 | 231; 302 |
+| Brief batons alone | 370 | 251; 399 |
+| Both cures | 330 | 278; 367 |
+
+The first build also lacked some changes to [relief](relief.md), and had busier hosts than the second. **200 ms is missed.** The floor of this design is about 250: a baton's age of up to 50 ms and its last round's lag, 120 of silence, and four commits.
+
+| Not taken | Why |
+|---|---|
+| Beats and batons every 25 ms, and a silence of 90 | It would just reach 200 on quiet hosts, within a second that is excused anyway. Hosts stall for 15 to 45 ms as it is. |
+| Only telling the heir how far corrections had been delivered, and not counting those again | The heir would still have to decode them, ahead of the rounds that are really late. |
+| 256 hand-overs at once, from 32 | One run of each showed nothing, since the slowed machine's streams were hardly late in either. |
+| A hand-over with no lag at all | The successor's bid fences the giver, and its first batch follows two commits later. Avoiding that means passing the log's epoch itself to another process. On real machines the median stream's longest lag in a run with a hand-over was 33 to 136 ms. |
+
+Five local nodes beside a load of 150 gave medians from 31 ms to 23 s, so they showed nothing. `bench/job_gaps.py` is for a quiet machine.
+
 ## What is left
 
-A heir judges again all that followed its baton, and that counts as lag. With a hundred streams a baton is up to 150 ms old. Sending them four times as often would add about 10 MB/s to each machine, for lag in a second that is excused anyway.
 A quiet machine that stalls for over 120 ms now loses its streams, where it took 250. On three local nodes, pauses of 60 ms to 1 s moved 51 streams, against 29 before, with the same p99.
