@@ -22,6 +22,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [CI: cached builds, and one queue of tests](decisions/ci.md)
 - [A client that is safe in real programs](decisions/client-safety.md)
 - [The client's loop](decisions/client.md)
+- [Cold streams](decisions/cold-streams.md)
 - [The control plane](decisions/control-plane.md)
 - [Dead checks: bundles of parallel edges, found in each window](decisions/dead-checks.md)
 - [Dealing a job's stripes](decisions/dealt-stripes.md)
@@ -103,6 +104,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The sweep's threads](decisions/sweep-threads.md)
 - [Thin entries: a majority gets the bytes, and the rest only marks](decisions/thin-entries.md)
 - [Who gets a core when all are busy](decisions/thread-ranks.md)
+- [TLS records stay with OpenSSL](decisions/tls-records.md)
 - [Graphs without a unit are decoded by their true ratios](decisions/true-ratios.md)
 - [Two histories](decisions/two-histories.md)
 - [Points without a clock](decisions/unlogged-points.md)

@@ -15,8 +15,9 @@
 
 // The program is linked with jemalloc, which reads its options from this variable. A node and its units touch
 // hundreds of streams and models in turn, and on small pages spend much of their time on misses of the TLB.
+// By default a batch of a few kilobytes would get a slab to itself, which is slow to make and to free.
 [[gnu::visibility("default")]] const char* malloc_conf =
-    "thp:always,metadata_thp:always,narenas:4,oversize_threshold:0";
+    "thp:always,metadata_thp:always,narenas:4,oversize_threshold:0,slab_sizes:1025-14336:16";
 
 #pragma weak mallctl  // Builds with sanitizers have their own allocator.
 

@@ -1,6 +1,7 @@
 #include "client/consumer.h"
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "client/producer.h"
 #include "decode/schedule.h"
 #include "protocol/readiness.h"
@@ -25,6 +26,7 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
       producer_(producer),
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {
+    prefetch_object(this);
     thread_.count_batch();
     unread_.push(std::move(batch));
     changed_.notify();
@@ -117,11 +119,13 @@ roundlog::SavedCursor ConsumerHandle::saved() {
 }
 
 std::optional<CorrectionBatch> ConsumerHandle::read(Duration timeout) {
+  prefetch_with_parts(this);
   std::optional<CorrectionBatch> batch;
   wait(timeout, [&] {
     const Status& status = status_.read();
     check(status.failure);
-    if ((batch = take_unread())) return true;
+    batch = take_unread();
+    if (batch) return true;
     if (striped_ && !status.undecodable.empty() && !std::exchange(told_break_, true)) {
       count_confirm();
       thread_.post([this] { striped_->pass_break(); });

@@ -1,5 +1,6 @@
 #include "client/producer.h"
 
+#include "base/prefetch.h"
 #include "decode/kernel.h"
 
 namespace seamgrid {
@@ -44,6 +45,7 @@ ProducerHandle::~ProducerHandle() {
 }
 
 void ProducerHandle::publish() {
+  prefetch_with_parts(this);
   const Status status = with_core([](const auto& core) { return Status{core.status(), core.failure()}; });
   if (status.failure.empty()) {
     if (status.settled_cost != released_cost_) last_saved_ = thread_.core().loop().now();
@@ -194,6 +196,7 @@ void ProducerHandle::check_batch(const std::optional<Extent>& previous, const Ro
 }
 
 std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {
+  prefetch_with_parts(this);
   const Lock lock(mutex_);
   std::optional<Refusal> refused = refusal();
   if (!knows_last_) return refused;
@@ -222,7 +225,10 @@ void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code, bool
   window_->add(ProducerCore::cost_of(batch));
   thread_.post([this, batch = batch, code, ends_call]() mutable {
     thread_.count_batch();
-    with_core([&](auto& core) { core.append(std::move(batch), code, ends_call); });
+    with_core([&](auto& core) {
+      prefetch_with_parts(&core);
+      core.append(std::move(batch), code, ends_call);
+    });
   });
 }
 

@@ -48,7 +48,10 @@ class LocalGeneratorMachine final : public GeneratorMachine {
         client_(cluster_, {.saves_when_dropped = false,
                            .as_node = self_,
                            .most_loops = std::max<size_t>(setup.cores / 2, 1)}),
-        ranges_({.threads = setup.cores}) {}
+        ranges_({.threads = setup.cores}) {
+    shared_threads_.streams.clocked.batch_load().feeders =
+        setup.replicas != 0 ? std::min<size_t>(setup.replicas, setup.nodes.size()) : setup.nodes.size();
+  }
 
   [[noreturn]] void run() {
     std::thread([this] { lead_loop_.run(); }).detach();

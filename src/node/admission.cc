@@ -151,7 +151,7 @@ void Admission::remove(StreamId id) {
 }
 
 void Admission::prefetch(StreamId id) const {
-  if (const auto found = streams_.find(id); found != streams_.end()) prefetch_object(&found->second);
+  if (const auto found = streams_.find(id); found != streams_.end()) prefetch_with_parts(&found->second);
 }
 
 void Admission::hold(StreamId id, const Holding& holding) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/small_queue.h"
 #include "log/types.h"
 
 namespace seamgrid {
@@ -63,8 +62,8 @@ class CommitGate {
     return extent.first.round < until || (extent.first.round == until && extent.rounds == 0);
   }
 
-  std::deque<Fed> uncommitted_;
-  std::deque<CorrectionBatch> held_;
+  SmallQueue<Fed, 2> uncommitted_;
+  SmallQueue<CorrectionBatch, 1> held_;
   roundlog::Index awaited_ = 0;  ///< The furthest of `Passed::awaits`.
 };
 

@@ -108,6 +108,7 @@ HeldStream* HeldStreams::touch(StreamId id, Time now) {
 void HeldStreams::prefetch(std::span<const StreamId> ids) const {
   for (const StreamId id : ids) prefetch_object(find(id));
   for (const StreamId id : ids) admission_.prefetch(id);
+  for (const StreamId id : ids) prefetch_with_parts(find(id));
 }
 
 bool HeldStreams::has_model(StreamId id) const {
@@ -262,6 +263,8 @@ uint64_t HeldStreams::awaited_bytes(const std::string& user,
 void HeldStreams::tick(Time now) {
   std::erase_if(visited_[ticks_++ % kTicksPerVisit], [&](StreamId id) {
     HeldStream& stream = *streams_.at(id);
+    admission_.prefetch(id);
+    prefetch_with_parts(&stream);
     if (stream.watchers.empty()) stream.lag = {};
     if (now >= stream.awaited_until) stream.waiting_lag = {};
     if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();

@@ -1,5 +1,6 @@
 #include "node/job_feed.h"
 
+#include "base/prefetch.h"
 #include "node/channel.h"
 
 namespace seamgrid {
@@ -39,7 +40,13 @@ void JobFeed::tick(Time now) {
 
 void JobFeed::take_changes() {
   std::vector<JobReplica> changed;
-  for (const auto [id, has_changed] : streams_.take_job_changes(Policy::kMostStreamsPerTick)) {
+  const std::vector<HeldStreams::JobChange> changes = streams_.take_job_changes(Policy::kMostStreamsPerTick);
+  changed.reserve(changes.size());
+  for (const HeldStreams::JobChange& change : changes) {
+    if (const auto found = replicas_.find(change.id); found != replicas_.end())
+      prefetch_object(&found->second);
+  }
+  for (const auto [id, has_changed] : changes) {
     const HeldStream* const held = streams_.find(id);
     if (held == nullptr) {
       replicas_.erase(id);

@@ -1,6 +1,7 @@
 #include "node/subscription.h"
 
 #include "base/log.h"
+#include "base/prefetch.h"
 #include "protocol/placement.h"
 #include "protocol/readiness.h"
 
@@ -74,6 +75,8 @@ void Subscription::add_credit(uint32_t more) {
 }
 
 void Subscription::on_own_append(const roundlog::Append& append) {
+  prefetch_with_parts(this);
+  if (decoder_) decoder_->prefetch();
   if (takes_early_ && !append.entries.empty()) early_until_ = append.after.index + append.entries.size();
 }
 
@@ -150,7 +153,11 @@ void Subscription::feed() {
                                     },
                                 .on_room = [this] { pump(); }};
     parts_.traffic.decoders_opened++;
-    decoder_ = parts_.pool.open(model_->prepared, options, [this](CorrectionBatch batch) {
+    decoder_ = parts_.pool.open(model_->prepared, options, [this, id = record.id](CorrectionBatch batch) {
+      prefetch_object(this);
+      parts_.log.prefetch({&id, 1});
+      prefetch_object(stream_.get());
+      prefetch_with_parts(this);
       gate_.push(std::move(batch));
       send_passed();
     });

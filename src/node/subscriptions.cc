@@ -1,5 +1,7 @@
 #include "node/subscriptions.h"
 
+#include "base/prefetch.h"
+
 namespace seamgrid {
 
 void Subscriptions::handle(const wire::Subscribe& subscribe) {
@@ -35,6 +37,7 @@ void Subscriptions::review(Time now) {
   std::vector<StreamId> streams = std::exchange(watched_, {});
   std::ranges::sort(streams);
   streams.erase(std::unique(streams.begin(), streams.end()), streams.end());
+  for (const StreamId stream : streams) prefetch_object(find(stream));
   std::map<NodeId, wire::Reading> backlogs;
   for (const StreamId stream : streams) {
     Subscription* const subscription = find(stream);

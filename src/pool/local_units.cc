@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/pack.h"
+#include "base/prefetch.h"
 #include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
@@ -176,6 +177,7 @@ void LocalUnits::close(Gang& gang, Entry& entry) {
 
 void LocalUnits::finish(Answer&& answer, Time now) {
   Gang& gang = gangs_.at(answer.attempt);
+  prefetch_with_parts(&gang);
   Entry& entry = gang.entries.at(answer.box - gang.first_box);
   if (entry.is_open) note_takers(gang, now);
   SG_CHECK(!entry.is_open && !entry.answered);

@@ -100,11 +100,9 @@ std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model
       loop.post([reason] { throw Error("{}", reason); });
     };
   }
-  const auto dispatch = [&state = *state_, counted = state_->streams.add(options.low_latency)] {
-    state.dispatch_soon();
-  };
-  return std::make_unique<OrderedStream>(state_->loop, state_->scheduler, dispatch, std::move(source),
-                                         std::move(deliver));
+  return std::make_unique<OrderedStream>(
+      state_->loop, state_->scheduler, [&state = *state_] { state.dispatch_soon(); }, std::move(source),
+      std::move(deliver), state_->streams.add(options.low_latency));
 }
 
 void Pool::set_share(uint64_t owner, const CpuShare& share) { state_->scheduler.set_share(owner, share); }

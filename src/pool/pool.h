@@ -107,6 +107,8 @@ class StreamDecoder {
   void feed(const RoundBatch& batch) { feed_under(batch, nullptr); }
   /// From this batch on, the windows that become whole get `model`, unless that is null. It `has_same_edges`.
   virtual void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) = 0;
+  /// A hint that it is about to be fed.
+  virtual void prefetch() const {}
   /// False while it holds enough complete windows to keep its units busy. Ask again after each delivery.
   virtual bool wants_more() const = 0;
   /// The units that it has kept busy over the last few seconds.

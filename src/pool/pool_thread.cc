@@ -1,11 +1,11 @@
 #include "pool/pool_thread.h"
 
-#include <deque>
 #include <future>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "pool/local_pool.h"
-#include "pool/schedule/recent_work.h"
+#include "pool/stream/ordered_stream.h"
 #include "system/loop_thread.h"
 
 namespace seamgrid {
@@ -25,31 +25,79 @@ void tell(Courier& home, std::weak_ptr<Target*> target, Method method, Arguments
   });
 }
 
+/// A stream's state has left the cache since its last batch, so it is fetched this many items ahead.
+constexpr size_t kAhead = 2;
+/// Of a batch, which the other thread has written. The processor fetches the rest by itself.
+constexpr size_t kFetchedBytes = 1024;
+
+/// The home loop's side of a stream. It outlives its decoder until all that the pool has sent it has come.
+struct Port {
+  bool is_open = true;
+  size_t unfed_bytes = 0;
+  pool::CoresTaken cores;  ///< As of the last delivery.
+  Decoders::Deliver deliver;
+  std::function<void()> on_room;
+  std::function<void(const std::string&)> on_crash;
+  Loop* home = nullptr;
+};
+
+struct Delivered {
+  Port* port;
+  CorrectionBatch batch;
+  double cores;
+
+  static void take(std::span<Delivered> all) {
+    for (size_t i = 0; i < all.size(); i++) {
+      if (i + kAhead < all.size()) prefetch_object(all[i + kAhead].port);
+      Port& port = *all[i].port;
+      if (!port.is_open) continue;
+      prefetch_bytes(all[i].batch.edges.view().data(), std::min(all[i].batch.edges.size(), kFetchedBytes));
+      port.cores = {};
+      port.cores.add_units(all[i].cores, port.home->now());
+      port.deliver(std::move(all[i].batch));
+    }
+  }
+};
+
 /// The pool's side of a stream.
 struct Feed {
   struct Fed {
+    Feed* feed = nullptr;
     RoundBatch batch;
     std::shared_ptr<const PoolModel> model;
   };
 
-  void add(Fed fed) {
-    waiting.empty() && decoder->wants_more() ? feed(fed) : waiting.push_back(std::move(fed));
-    advance();
-  }
-  void feed(const Fed& fed) {
-    untold_bytes += cost_of(fed.batch);
-    decoder->feed_under(fed.batch, fed.model);
+  static void take(std::span<Fed> all) {
+    for (size_t i = 0; i < all.size(); i++) {
+      if (i + kAhead < all.size()) prefetch_object(all[i + kAhead].feed);
+      if (i + 1 < all.size()) prefetch_bytes(all[i + 1].feed->decoder.get(), sizeof(pool::OrderedStream));
+      Feed& feed = *all[i].feed;
+      prefetch_bytes(all[i].batch.defects.view().data(),
+                     std::min(all[i].batch.defects.size(), kFetchedBytes));
+      feed.decoder->prefetch();
+      feed.waiting.push_back(std::move(all[i]));
+      feed.advance();
+    }
   }
   /// Feeds what the decoder has room for.
   void advance() {
-    for (; !waiting.empty() && decoder->wants_more(); waiting.pop_front()) feed(waiting.front());
-    if (untold_bytes >= kUnfedBytes / 8) on_fed(std::exchange(untold_bytes, 0));
+    for (; !waiting.empty() && decoder->wants_more(); waiting.pop_front()) {
+      untold_bytes += cost_of(waiting.front().batch);
+      decoder->feed_under(waiting.front().batch, std::move(waiting.front().model));
+    }
+    if (untold_bytes < kUnfedBytes / 8) return;
+    home.send([&port = *port, bytes = std::exchange(untold_bytes, 0)] {
+      port.unfed_bytes -= bytes;
+      if (port.is_open) port.on_room();
+    });
   }
 
+  Courier& home;
+  Convoy<Delivered>& deliveries;
+  Port* port;
   std::unique_ptr<StreamDecoder> decoder;
-  std::deque<Fed> waiting;
   size_t untold_bytes = 0;
-  std::function<void(size_t bytes)> on_fed;
+  SmallQueue<Fed, 1> waiting;
 };
 
 }  // namespace
@@ -58,7 +106,10 @@ struct Feed {
 class PoolThread::Away {
  public:
   Away(Loop& home_loop, const PoolOptions& options, const std::shared_ptr<Figures>& figures)
-      : thread(home_loop, "seamgrid-pool"), home(thread.loop(), home_loop), figures_(figures) {
+      : thread(home_loop, "seamgrid-pool"),
+        home(thread.loop(), home_loop),
+        home_loop(home_loop),
+        figures_(figures) {
     wait_for([&] {
       pool = make_pool_on(thread.loop(), options);  // Units die with the thread that starts them.
       *figures = read_figures();
@@ -78,6 +129,9 @@ class PoolThread::Away {
 
   LoopThread thread;
   Courier home;
+  Convoy<Feed::Fed> batches{thread.courier(), Feed::take};  ///< For the home loop.
+  Convoy<Delivered> deliveries{home, Delivered::take};
+  Loop& home_loop;
   std::unique_ptr<Pool> pool;
 
  private:
@@ -105,19 +159,20 @@ class PoolThread::Decoder final : public StreamDecoder {
  public:
   Decoder(Away& away, std::shared_ptr<const PoolModel> model, DecodeOptions options, Deliver deliver)
       : away_(away),
-        deliver_(std::move(deliver)),
-        on_room_(std::exchange(options.on_room, nullptr)),
-        on_crash_(options.on_crash) {
-    SG_CHECK(on_room_ && on_crash_ && !options.on_window && !options.protocol);
-    const auto teller = [&home = away.home, self = std::weak_ptr(self_)](auto method) {
-      return [&home, self, method](auto... arguments) { tell(home, self, method, std::move(arguments)...); };
+        port_(new Port{.deliver = std::move(deliver),
+                       .on_room = std::exchange(options.on_room, nullptr),
+                       .on_crash = options.on_crash,
+                       .home = &away.home_loop}),
+        feed_(new Feed{away.home, away.deliveries, port_.get()}) {
+    SG_CHECK(port_->on_room && port_->on_crash && !options.on_window && !options.protocol);
+    options.on_crash = [&home = away.home, &port = *port_](const std::string& reason) {
+      home.send([&port, reason] {
+        if (port.is_open) port.on_crash(reason);
+      });
     };
-    options.on_crash = teller(&Decoder::on_crash);
-    feed_->on_fed = teller(&Decoder::on_fed);
-    away.thread.send([&away, feed = feed_, model = std::move(model), options = std::move(options),
-                      pass_on = teller(&Decoder::deliver)] {
-      feed->decoder = away.pool->open(model, options, [pass_on, &feed = *feed](CorrectionBatch batch) {
-        pass_on(std::move(batch), feed.decoder->cores());
+    away.thread.send([&away, &feed = *feed_, model = std::move(model), options = std::move(options)] {
+      feed.decoder = away.pool->open(model, options, [&feed](CorrectionBatch batch) {
+        feed.deliveries.send({feed.port, std::move(batch), feed.decoder->cores()});
         feed.advance();
       });
     });
@@ -125,38 +180,25 @@ class PoolThread::Decoder final : public StreamDecoder {
   Decoder(const Decoder&) = delete;
   Decoder& operator=(const Decoder&) = delete;
   ~Decoder() override {
-    away_.thread.send([feed = feed_] { feed->decoder.reset(); });
+    port_->is_open = false;
+    away_.thread.send([feed = std::move(feed_), port = std::move(port_)]() mutable {
+      feed->decoder.reset();
+      feed->home.send([port = std::move(port)] {});
+    });
   }
 
   void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) override {
-    unfed_bytes_ += cost_of(batch);
-    away_.thread.send(
-        [&feed = *feed_, fed = Feed::Fed{batch, std::move(model)}]() mutable { feed.add(std::move(fed)); });
+    port_->unfed_bytes += cost_of(batch);
+    away_.batches.send({feed_.get(), batch, std::move(model)});
   }
-  bool wants_more() const override { return unfed_bytes_ < kUnfedBytes; }
-  double cores() const override { return cores_.units(away_.thread.loop().now()); }
+  void prefetch() const override { prefetch_object(port_.get()); }
+  bool wants_more() const override { return port_->unfed_bytes < kUnfedBytes; }
+  double cores() const override { return port_->cores.units(away_.home_loop.now()); }
 
  private:
-  // Each calls a copy, since the call may destroy this.
-  void deliver(CorrectionBatch batch, double cores) {
-    cores_ = {};
-    cores_.add_units(cores, away_.thread.loop().now());
-    Deliver{deliver_}(std::move(batch));
-  }
-  void on_crash(const std::string& reason) const { std::function{on_crash_}(reason); }
-  void on_fed(size_t bytes) {
-    unfed_bytes_ -= bytes;
-    std::function{on_room_}();
-  }
-
   Away& away_;
-  const Deliver deliver_;
-  const std::function<void()> on_room_;
-  const std::function<void(const std::string&)> on_crash_;
-  const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();
-  const std::shared_ptr<Decoder*> self_ = std::make_shared<Decoder*>(this);
-  size_t unfed_bytes_ = 0;
-  pool::CoresTaken cores_;  ///< As of the last delivery.
+  std::shared_ptr<Port> port_;
+  std::shared_ptr<Feed> feed_;
 };
 
 class PoolThread::Lending final : public Loan {

@@ -15,6 +15,7 @@ class LoopThread {
 
   /// Call it on `home`. See `Courier`.
   void send(Loop::Task task) { courier_.send(std::move(task)); }
+  Courier& courier() { return courier_; }
   AsioLoop& loop() { return loop_; }
   /// Ends the thread, once all that was sent has run.
   void join();

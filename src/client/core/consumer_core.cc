@@ -1,6 +1,7 @@
 #include "client/core/consumer_core.h"
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "protocol/readiness.h"
 
 namespace seamgrid {
@@ -85,12 +86,14 @@ bool ConsumerCore::join(NodeId from, wire::Corrections& corrections) {
 }
 
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
+  prefetch_with_parts(this);
   if (!join(from, corrections)) return;
   held_.push(from, std::move(corrections));
   release(now);
 }
 
 void ConsumerCore::on_written(std::span<const roundlog::Writer::Committed> entries, Time now) {
+  prefetch_with_parts(this);
   for (const auto& entry : entries) held_.on_committed(entry);
   release(now);
 }

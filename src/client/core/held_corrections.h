@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/small_queue.h"
 #include "log/writer.h"
 #include "protocol/messages.h"
 
@@ -44,12 +43,12 @@ class HeldCorrections {
  private:
   struct Lane {
     Source source;
-    std::deque<wire::Corrections> waiting;  ///< Bounded by the subscription's credit.
+    SmallQueue<wire::Corrections, 1> waiting;  ///< Bounded by the subscription's credit.
   };
 
   std::vector<Lane> lanes_;  ///< At most one for a node.
   /// Those on which an undelivered correction may depend. Invariant: their indexes rise.
-  std::deque<roundlog::Writer::Committed> committed_;
+  SmallQueue<roundlog::Writer::Committed, 4> committed_;
 };
 
 }  // namespace seamgrid

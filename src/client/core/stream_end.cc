@@ -1,6 +1,8 @@
 #include "client/core/stream_end.h"
 
 #include "base/error.h"
+#include "base/prefetch.h"
+#include "client/core/producer_core.h"
 #include "protocol/placement.h"
 
 namespace seamgrid {
@@ -40,6 +42,7 @@ void StreamEnd::send(NodeId to, const roundlog::Request& request) {
 }
 
 void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
+  if (!touched_ && role_ == Role::kProducer) prefetch_with_parts(static_cast<const ProducerCore*>(this));
   if (!failure_.empty()) return;
   silent_since_.reset();
   proposer().receive(from, reply, now);

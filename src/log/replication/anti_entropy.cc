@@ -289,6 +289,7 @@ void AntiEntropy::tick() {
   for (; left != 0 && !timers_.empty() && timers_.begin()->first <= now; left--) {
     const std::vector<Watch*>& list = timers_.begin()->second;
     if (list.size() > 2) prefetch_object(list[list.size() - 3]);
+    if (list.size() > 1) prefetch_object(store_.find(list[list.size() - 2]->stream));
     Watch& watch = *list.back();
     unset_timer(watch);
     attend(*store_.find(watch.stream), watch, now);

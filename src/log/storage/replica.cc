@@ -152,12 +152,6 @@ Summary Replica::full_summary() const {
   return full;
 }
 
-void Replica::prefetch_for_append() const {
-  prefetch_object(votes.placement.replicas.data());
-  // An append commits the last entry, and the next most often goes behind it.
-  if (!slots_.empty()) prefetch_bytes(&slots_.back(), 2 * sizeof(Slot));
-}
-
 void Replica::push(Slot slot) {
   cost_before_end_ += (slot.omitted ? slot.omitted->bytes : slot.location.size) + kEntryOverhead;
   slot.cost_through = cost_before_end_;
@@ -191,14 +185,17 @@ void Replica::truncate(Index new_end) {
 }
 
 void Replica::trim_before(Round needed) {
-  while (first() < commit() && start_.position().round < needed) {
+  // A release drops many cold entries at once. A payload's count of owners lies just before it.
+  constexpr size_t kAhead = 16;
+  for (size_t dropped = 0; first() < commit() && start_.position().round < needed; dropped++) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;
-    // A release drops many cold entries at once. A payload's count of owners lies just before it.
-    constexpr size_t kAhead = 4;
-    if (slots_.size() > 2 * kAhead) prefetch_object(&slots_[2 * kAhead]);
-    if (slots_.size() > kAhead && slots_[kAhead].payload)
-      prefetch_bytes(slots_[kAhead].payload->view().data(), 1);
+    if (dropped % kAhead == 0) {
+      const auto next =
+          std::ranges::subrange(slots_.begin(), slots_.begin() + std::min(kAhead, slots_.size()));
+      for (const Slot& slot : next) prefetch_object(&slot);
+      for (const Slot& slot : next) prefetch_bytes(slot.payload ? slot.payload->view().data() : nullptr, 1);
+    }
     unreadable.erase(first());
     cost_before_start_ = slots_.front().cost_through;
     start_ = checkpoint_at(first() + 1);

@@ -211,9 +211,6 @@ class Replica {
   Summary summary() const;
   Summary full_summary() const;
 
-  /// What lies outside the object itself.
-  void prefetch_for_append() const;
-
   void push(Slot slot);
   /// For the batch that was pushed last. False if `model_runs` needn't be saved again.
   bool note_model_of(const RoundBatch& batch);

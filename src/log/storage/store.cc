@@ -69,9 +69,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
 
 void Store::prefetch(std::span<const StreamId> streams) const {
   for (const StreamId stream : streams) prefetch_object(pointer_in(index_, stream));
-  for (const StreamId stream : streams) {
-    if (const Replica* const replica = pointer_in(index_, stream)) replica->prefetch_for_append();
-  }
+  for (const StreamId stream : streams) prefetch_with_parts(pointer_in(index_, stream));
 }
 
 Replica& Store::create(StreamId stream, const Placement& placement, Standing standing, Blob label) {

@@ -26,7 +26,9 @@ std::span<CodePiece> pieces_of(Order& order) {
 /// Joins views that overlap, so that their bytes are copied once.
 class Runs {
  public:
-  explicit Runs(std::span<Order> orders) {
+  void find_in(std::span<Order> orders) {
+    views_.clear();
+    offsets_.resize(1);
     for (Order& order : orders) {
       for (const CodePiece& piece : pieces_of(order)) views_.push_back(piece.code.view());
     }
@@ -62,11 +64,12 @@ class Runs {
 
 StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
   StoredOrders stored;
-  const Runs runs(orders);
+  thread_local Runs runs;
+  thread_local Bytes packed;
+  runs.find_in(orders);
   if (!runs.all().empty()) stored.rounds = store.add_joined(runs.all());
   const OrderPlace rounds = stored.rounds.value_or(OrderPlace{});
   StoredOrder next{.rounds_offset = rounds.offset, .rounds_size = rounds.size};
-  Bytes packed;
   stored.orders.reserve(orders.size());
   for (Order& order : orders) {
     const uint32_t boxes = next.boxes = order.boxes();

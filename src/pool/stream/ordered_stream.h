@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/small_queue.h"
 #include "pool/schedule/scheduler.h"
 #include "pool/stream/legs.h"
 #include "pool/stream/parcel_cutter.h"
@@ -11,13 +12,14 @@ namespace seamgrid::pool {
 /// Runs one stream's parcels all at once, closes the junctions between them, and delivers them in order.
 class OrderedStream final : public StreamDecoder {
  public:
-  /// `dispatch` is called after `feed` has queued tasks.
+  /// `dispatch` is called after `feed` has queued tasks. `kept` lasts as long as the stream.
   OrderedStream(const Loop& loop, Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
-                Pool::Deliver deliver);
+                Pool::Deliver deliver, std::shared_ptr<const void> kept = nullptr);
   ~OrderedStream() override;
 
   void feed_under(const RoundBatch& batch, std::shared_ptr<const PoolModel> model) override;
   bool wants_more() const override;
+  void prefetch() const override;
   double cores() const override { return source_->cpu.units(loop_.now()); }
 
  private:
@@ -72,10 +74,11 @@ class OrderedStream final : public StreamDecoder {
   const Time opened_ = loop_.now();
   Scheduler& scheduler_;
   std::function<void()> dispatch_;
+  const std::shared_ptr<const void> kept_;
   std::shared_ptr<const TaskSource> source_;
   /// Shared, so that a call can outlive the stream that it destroys.
   std::shared_ptr<Pool::Deliver> deliver_;
-  std::deque<std::pair<RoundBatch, std::shared_ptr<const PoolModel>>> uncut_;
+  SmallQueue<std::pair<RoundBatch, std::shared_ptr<const PoolModel>>, 1> uncut_;
   ParcelCutter cutter_;
   Round parcel_rounds_ = 1;  ///< For the batch that `cutter_` is on.
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
+#include "base/small_queue.h"
 #include "base/spin_first_mutex.h"
 #include "noise/sampler.h"
 #include "sweep/check/fingerprint.h"
@@ -75,7 +75,7 @@ class Ledger {
   const std::optional<RoundClock> clock_;
   const Round kept_rounds_;
   mutable SpinFirstMutex mutex_;
-  std::deque<std::shared_ptr<const SentBatch>> batches_;
+  SmallQueue<std::shared_ptr<const SentBatch>, 4> batches_;
 };
 
 }  // namespace seamgrid

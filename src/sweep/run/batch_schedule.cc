@@ -160,7 +160,13 @@ Round BatchSchedule::window_end_after(Round round) const {
   return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
 }
 
-Duration BatchSchedule::linger() const { return plan_.entry.low_latency ? Duration() : kLinger; }
+Duration BatchSchedule::linger() const { return plan_.entry.low_latency ? Duration() : linger_; }
+
+void BatchSchedule::set_nodes_batches(double per_second) {
+  // Those take about half of a node's loop. journal/decisions/cold-streams.md has the trade-off.
+  constexpr double kBatchesForLinger = 20'000;
+  linger_ = from_seconds(to_seconds(kLinger) * std::clamp(per_second / kBatchesForLinger, 1.0, 3.0));
+}
 
 Duration BatchSchedule::shortest_part() const { return std::max(linger(), kShortestPart); }
 

@@ -46,6 +46,8 @@ class BatchSchedule {
   /// Keeps to those rounds, such as a stripe's. Call it first, if at all.
   void keep_to(Round from, Round until);
   void set_pace(const Pace& pace) { pace_ = pace; }
+  /// The `batch_rate` of all streams on one of its nodes. Small windows wait longer among very many.
+  void set_nodes_batches(double per_second);
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
   Round due_by(Time now) const;
@@ -89,6 +91,7 @@ class BatchSchedule {
   Time stream_stop_ = Time::max();
   Time run_stop_ = Time::max();
   Pace pace_;
+  Duration linger_ = kLinger;
   Round small_batch_;  ///< In rounds, like the next.
   Round largest_batch_;
   Position origin_;  ///< The start of a shot. The clock and the counts below begin there.

@@ -39,6 +39,23 @@ std::vector<Claim> all_claims(const StreamPlan& plan, std::optional<Time> stop) 
   return claims;
 }
 
+TEST(BatchSchedule, SmallWindowsWaitLongerAmongVeryManyButWithinABound) {
+  const auto batches_in_a_second = [](double of_node, bool low_latency = false) {
+    StreamPlan plan = small_plan(5, 5000);
+    plan.entry.low_latency = low_latency;
+    BatchSchedule schedule(plan, kStart, at(1));
+    schedule.set_nodes_batches(of_node);
+    std::vector<Claim> claims;
+    follow(schedule, plan, claims);
+    return static_cast<double>(claims.size());
+  };
+  // A shot takes 1 ms, and a batch has the one that waits and those that end meanwhile.
+  EXPECT_NEAR(batches_in_a_second(16'000), 1000 / 8.5, 8);
+  EXPECT_NEAR(batches_in_a_second(40'000), 1000 / 16.5, 3);
+  EXPECT_NEAR(batches_in_a_second(1e9), 1000 / 24.5, 2);
+  EXPECT_EQ(batches_in_a_second(1e9, true), batches_in_a_second(0, true));
+}
+
 TEST(BatchSchedule, CallsNoRoundDueThatItsStopRulesRuleOut) {
   StreamPlan plan = small_plan(70, 1e6);
   plan.entry.stop_rules = {.max_shots = 100, .max_errors = 5};

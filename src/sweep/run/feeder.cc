@@ -36,7 +36,11 @@ void Offers::note_obstacle(const std::exception& error) {
 
 Feeder::Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks,
                Workers& workers)
-    : plan_(plan), checker_(checker), acks_(acks), workers_(workers), schedule_(schedule) {}
+    : plan_(plan), checker_(checker), acks_(acks), workers_(workers), schedule_(schedule) {
+  workers_.batch_load().planned += batch_rate_;
+}
+
+Feeder::~Feeder() { workers_.batch_load().planned -= batch_rate_; }
 
 void Feeder::resume(const Extent& last) {
   const std::lock_guard lock(mutex_);
@@ -128,6 +132,8 @@ Histogram Feeder::take_making_delays() {
 void Feeder::plan_next() {
   if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
   const Time now = workers_.now();
+  const Workers::BatchLoad& load = workers_.batch_load();
+  schedule_.set_nodes_batches(static_cast<double>(load.planned * load.feeders));
   const std::optional<Time> due = schedule_.next_due(now, checker_.deliveries().delivered);
   if (!due) return;
   planned_ = true;
@@ -185,10 +191,8 @@ Feeder::Made Feeder::make(const Extent& extent, Time due, Time now) const {
   sampler.generate(*plan_.device, plan_.key, extent, sample);
   code.clear();
   encode_rounds(sample.defects, code);
-  return {{extent, Blob(code)},
-          SentBatch{extent, now, Digest(*plan_.device, extent, sample)},
-          sample.defects.items.size(),
-          due};
+  return {RoundBatch{extent, Blob(code)}, SentBatch{extent, now, Digest(*plan_.device, extent, sample)},
+          sample.defects.items.size(), due};
 }
 
 void Feeder::offer_made() try {

@@ -41,6 +41,7 @@ class Feeder {
  public:
   /// All must outlive the tasks of `workers`.
   Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks, Workers& workers);
+  ~Feeder();
 
   /// Call it before `start`. After each batch it then rests until `budget` has paid for all so far, so the
   /// streams that share that take turns.
@@ -89,6 +90,7 @@ class Feeder {
 
   SpinFirstMutex mutex_;
   BatchSchedule schedule_;
+  const uint64_t batch_rate_ = plan_.entry.rate ? std::lround(schedule_.batch_rate()) : 0;
   std::shared_ptr<Producer> producer_;  ///< Null before the start and once abandoned.
   InOrder<Made> made_;
   Offers offers_;

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
+
+#include "base/small_queue.h"
 
 namespace seamgrid {
 
@@ -12,7 +13,7 @@ class InOrder {
  public:
   /// Takes the next place, for `fill`.
   uint64_t reserve() {
-    places_.emplace_back();
+    places_.push_back({});
     return first_ + places_.size() - 1;
   }
   void fill(uint64_t place, T value) { places_[place - first_] = std::move(value); }
@@ -27,7 +28,7 @@ class InOrder {
   size_t size() const { return places_.size(); }
 
  private:
-  std::deque<std::optional<T>> places_;
+  SmallQueue<std::optional<T>, 1> places_;
   uint64_t first_ = 0;
 };
 

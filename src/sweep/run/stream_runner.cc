@@ -13,7 +13,7 @@ constexpr Duration kGrace = std::chrono::seconds(2);
 StreamRunner::StreamRunner(const StreamPlan& plan, Workers& workers, const Extras& extras)
     : plan_(plan),
       extras_(extras),
-      working_(&workers),
+      working_(&workers, {reinterpret_cast<const uint8_t*>(this), sizeof *this}),
       finding_gaps_(extras.gap_workers != nullptr ? extras.gap_workers : &workers) {}
 
 StreamRunner::~StreamRunner() {

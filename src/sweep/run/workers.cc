@@ -10,6 +10,7 @@
 #include <shared_mutex>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/stall_log.h"
 #include "base/thread_rank.h"
 
@@ -26,6 +27,7 @@ constexpr Duration kLate = std::chrono::milliseconds(3);
 constexpr int kTicksOfBacklog = 2;
 constexpr Duration kLateIfPrompt = std::chrono::microseconds(300);
 constexpr Time kNever = Time::max();
+constexpr Duration kSpan = std::chrono::milliseconds(2);
 
 constexpr auto kLater = [](const auto& a, const auto& b) {
   return std::tie(a.due, a.order) > std::tie(b.due, b.order);
@@ -35,6 +37,7 @@ constexpr auto kLater = [](const auto& a, const auto& b) {
 
 struct Workers::Lane {
   Workers* const pool;
+  const ByteView state;
   std::atomic<bool> is_open = true;
   std::shared_mutex running;
 };
@@ -75,9 +78,11 @@ Workers::Workers(const char* name, size_t threads, Priority priority)
   }
 }
 
-Workers::Workers(Workers* pool) : loop_(pool->loop_), lane_(new Lane{pool}) {}
+Workers::Workers(Workers* pool, ByteView state) : loop_(pool->loop_), lane_(new Lane{pool, state}) {}
 
 Workers::Workers(Loop& loop) : loop_(&loop), timer_(loop.make_timer([this] { run_due_on_loop(); })) {}
+
+Workers::BatchLoad& Workers::batch_load() { return (lane_ ? *lane_->pool : *this).batch_load_; }
 
 void Workers::post_at(Time time, Task task) {
   Workers& pool = lane_ ? *lane_->pool : *this;
@@ -92,23 +97,35 @@ void Workers::post_at(Time time, Task task) {
 
 void Workers::add_task(Timed timed) {
   timed.order = taken_++;
+  const Time span_end = std::min(timed.due, kNever - kSpan) + (kSpan - timed.due.time_since_epoch() % kSpan);
+  if (tasks_.empty()) horizon_ = span_end;
+  if (span_end > horizon_) return later_[span_end].push_back(std::move(timed));
   tasks_.push_back(std::move(timed));
   std::ranges::push_heap(tasks_, kLater);
 }
 
-void Workers::run_due_on_loop() {
-  while (!tasks_.empty() && tasks_.front().due <= now()) {
-    std::ranges::pop_heap(tasks_, kLater);
-    Timed timed = std::move(tasks_.back());
-    tasks_.pop_back();
-    run(std::move(timed));
+Workers::Timed Workers::take_first_task() {
+  std::ranges::pop_heap(tasks_, kLater);
+  Timed first = std::move(tasks_.back());
+  tasks_.pop_back();
+  if (tasks_.empty() && !later_.empty()) {
+    auto span = later_.extract(later_.begin());
+    horizon_ = span.key();
+    tasks_ = std::move(span.mapped());
+    std::ranges::make_heap(tasks_, kLater);
   }
+  return first;
+}
+
+void Workers::run_due_on_loop() {
+  while (!tasks_.empty() && tasks_.front().due <= now()) run(take_first_task());
   if (!tasks_.empty()) timer_->set(tasks_.front().due);
 }
 
 void Workers::run(Timed timed) {
   const Task task = std::move(timed.task);
   if (!timed.lane) return task();
+  prefetch_with_parts(timed.lane->state.data(), timed.lane->state.size());
   const std::shared_lock running(timed.lane->running);
   if (timed.lane->is_open) task();
 }
@@ -140,9 +157,8 @@ void Workers::work(Sleeper& self, StallLog& stalls) {
       sleep(self, lock);
       continue;
     }
-    std::ranges::pop_heap(tasks_, kLater);
-    Timed timed = std::move(tasks_.back());
-    tasks_.pop_back();
+    Timed timed = take_first_task();
+    if (!tasks_.empty()) prefetch_object(tasks_.front().lane.get());
     // This task may take long, so the next must have a thread that will come for it.
     const bool needs_help =
         !tasks_.empty() &&

@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <thread>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/spin_first_mutex.h"
 #include "runtime/loop.h"
 #include "runtime/mailbox.h"
@@ -34,9 +36,17 @@ class Workers {
   /// Throws `std::system_error` if the system has too few threads.
   Workers(const char* name, size_t threads, Priority priority = Priority::kNormal);
   /// Has no threads. Its tasks run on those of `pool`, which must outlive it, and it can be stopped alone.
-  explicit Workers(Workers* pool);
+  /// The tasks' `state` is brought into the cache before each, all at once.
+  explicit Workers(Workers* pool, ByteView state = {});
   /// Has no threads either. Its tasks run on `loop`, by that clock, and only the loop may post them.
   explicit Workers(Loop& loop);
+
+  /// What the feeders on one pool ask of each node.
+  struct BatchLoad {
+    std::atomic<uint64_t> planned = 0;  ///< Batches a second, which they add up here.
+    uint32_t feeders = 1;               ///< The processes like this one that send a node their batches.
+  };
+  BatchLoad& batch_load();
   ~Workers() { stop(); }
 
   /// By the clock that its tasks fall due on.
@@ -71,6 +81,7 @@ class Workers {
   void run_due_on_loop();
   // These need the lock.
   void add_task(Timed timed);
+  Timed take_first_task();
   /// Tells posters when the pool will next look, and only then takes what they have posted. A poster does the
   /// same in the other order, so one of the two sees the other.
   void look();
@@ -83,12 +94,17 @@ class Workers {
   std::unique_ptr<Timer> timer_;      ///< On a loop, for the first of `tasks_`.
   const Duration tick_{};
   const Duration late_{};  ///< A task that is this late gets another thread.
+  BatchLoad batch_load_;
   Mailbox<Timed> posted_;
   std::atomic<Time> next_look_{};
   std::atomic<Sleeper*> to_ring_{nullptr};  ///< Null if none sleeps, or one has just been rung.
 
   SpinFirstMutex mutex_;  ///< Among the pool's own threads. It guards all below, and taking from `posted_`.
   std::vector<Timed> tasks_;  ///< A heap, with the first that is due at its front.
+  /// Those due from `horizon_` on, by the end of their span of time. So the heap stays small among thousands
+  /// of streams, and the lock is held briefly. Invariant: it is empty if the heap is.
+  std::map<Time, std::vector<Timed>> later_;
+  Time horizon_;
   uint64_t taken_ = 0;
   std::vector<Sleeper*> asleep_;  ///< The one with the warmest cache is last.
   bool stopping_ = false;

@@ -2,8 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <future>
 #include <latch>
+#include <random>
+
+#include "runtime/simulated_loop.testing.h"
 
 namespace seamgrid {
 namespace {
@@ -21,6 +25,25 @@ TEST(Workers, RunsEveryTaskAndNoneEarlyBehindOneThatIsFarOff) {
     });
   }
   done.wait();
+}
+
+TEST(Workers, RunsNearAndFarTasksInTheOrderThatTheyFallDue) {
+  SimulatedLoop loop;
+  Workers workers(loop);
+  std::mt19937 random(1);
+  std::vector<Time> ran;
+  std::function<void(int)> post = [&](int left) {
+    const Time due = loop.now() + std::chrono::microseconds(random() % (1 << random() % 20));
+    workers.post_at(due, [&, due, left] {
+      EXPECT_EQ(loop.now(), due);
+      ran.push_back(due);
+      if (left != 0) post(left - 1);
+    });
+  };
+  for (int chain = 0; chain < 100; ++chain) post(49);
+  loop.run_for(std::chrono::minutes(1));
+  EXPECT_EQ(ran.size(), 5000);
+  EXPECT_TRUE(std::ranges::is_sorted(ran));
 }
 
 TEST(Workers, NoPostIsLostWhileThreadsGoToSleep) {
