@@ -125,9 +125,10 @@ void Workers::run_due_on_loop() {
 void Workers::run(Timed timed) {
   const Task task = std::move(timed.task);
   if (!timed.lane) return task();
-  prefetch_with_parts(timed.lane->state.data(), timed.lane->state.size());
   const std::shared_lock running(timed.lane->running);
-  if (timed.lane->is_open) task();
+  if (!timed.lane->is_open) return;  // Its state may have been freed.
+  prefetch_with_parts(timed.lane->state.data(), timed.lane->state.size());
+  task();
 }
 
 void Workers::stop() {

@@ -1,6 +1,7 @@
 #include "sweep/run/workers.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <future>
@@ -44,6 +45,19 @@ TEST(Workers, RunsNearAndFarTasksInTheOrderThatTheyFallDue) {
   loop.run_for(std::chrono::minutes(1));
   EXPECT_EQ(ran.size(), 5000);
   EXPECT_TRUE(std::ranges::is_sorted(ran));
+}
+
+TEST(Workers, NeverLooksAtTheStateOfTasksThatWereStopped) {
+  constexpr size_t kBytes = 4096;
+  void* const state = mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SimulatedLoop loop;
+  Workers pool(loop);
+  Workers(&pool, {static_cast<const uint8_t*>(state), kBytes}).post([] { ADD_FAILURE(); });
+  bool has_run = false;
+  pool.post([&] { has_run = true; });
+  loop.run_for(std::chrono::seconds(1));
+  EXPECT_TRUE(has_run);
+  munmap(state, kBytes);
 }
 
 TEST(Workers, NoPostIsLostWhileThreadsGoToSleep) {
