@@ -6,7 +6,7 @@
 
 namespace seamgrid {
 
-/// What the rule `ensemble` does after its half-passes (docs/rule-ensemble.md). One for each thread.
+/// What the rule `ensemble` does after its half-passes (docs/internals/ensemble.md). One for each thread.
 class Ensemble {
  public:
   Ensemble();

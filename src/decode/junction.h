@@ -1,7 +1,7 @@
 #pragma once
 
-// The junction of docs/rule.md: a few defects in one round, matched by their distances to landmarks. Nothing
-// is grown, so a lone defect far from the boundary costs only its path.
+// The junction of docs/internals/junction.md: a few defects in one round, matched by their distances to
+// landmarks. Nothing is grown, so a lone defect far from the boundary costs only its path.
 
 #include <vector>
 

@@ -6,8 +6,8 @@
 
 namespace seamgrid {
 
-/// The offers of a window under kRevisedVersion, where they follow its shifts (docs/rule.md). The kernel's
-/// stencils hold the model's own, so these are found in plain code.
+/// The offers of a window under kRevisedVersion, where they follow its shifts (docs/internals/devices.md).
+/// The kernel's stencils hold the model's own, so these are found in plain code.
 class ShiftedOffers {
  public:
   /// Just before a half-pass of a batch that has only this window. The result lasts until the next call.

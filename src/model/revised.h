@@ -1,8 +1,8 @@
 #pragma once
 
-// Under kRevisedVersion, the trials of `ensemble` take the offers of far backers (docs/rule-ensemble.md), and
-// shifts may make leaks and act on offers and windows (docs/rule.md). Only a model that needs one of those
-// gets that version, so all others keep their ids (journal/decisions/revised-models.md).
+// Under kRevisedVersion, the trials of `ensemble` take the offers of far backers, and shifts may make leaks
+// and act on offers and windows (ensemble.md and devices.md in docs/internals). Only a model that needs one
+// of those gets that version, so all others keep their ids (journal/decisions/revised-models.md).
 
 #include "model/model.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Every figure of docs/rule-ensemble.md, for the fast path and the reference. journal/decisions/ensemble.md
+// Every figure of docs/internals/ensemble.md, for the kernel and the reference. journal/decisions/ensemble.md
 // says what each gains. A change to any of them changes edges, and so takes a new version of the rules.
 
 #include <algorithm>

@@ -5,7 +5,7 @@
 namespace seamgrid {
 namespace ensemble {
 
-/// Finds the *spans* of docs/rule-ensemble.md: the least slack of a logical path through each detector.
+/// Finds the *spans* of docs/internals/ensemble.md: the least slack of a logical path through each detector.
 struct Spans {
   /// Of a search.
   static constexpr int kHighestLimit = 254;

@@ -12,7 +12,7 @@ using Edges = std::set<SlabEdge>;
 /// By part and vertex, after the part's last half-pass.
 using Reaches = std::array<std::vector<int64_t>, kPartCount>;
 
-/// What docs/rule-ensemble.md makes of the half-passes' result.
+/// What docs/internals/ensemble.md makes of the half-passes' result.
 Edges refine(const Model& model, const Slab& slab, const Edges& first_result, const Reaches& reaches,
              const std::function<void()>& check_in);
 

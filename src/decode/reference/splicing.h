@@ -13,7 +13,7 @@ std::vector<Vertex> ends_of(const SlabGraph& graph, SlabEdge edge);
 /// The partners of an edge that doesn't leave the slab, each with the pair's cost.
 std::map<SlabEdge, ensemble::Cost> partners_of(const SlabGraph& graph, SlabEdge edge);
 
-/// The two bests of one region, as "Splicing" of docs/rule-ensemble.md has them.
+/// The two bests of one region, as "Splicing" of docs/internals/ensemble.md has them.
 class Bests {
  public:
   Bests(const Model& model, const SlabGraph& graph, uint32_t observable, const Edges& result);
