@@ -108,5 +108,9 @@ Five Zen 5 machines ran 1.1 cells for 68 s, while hosts took 2 to 3.9 cores from
 | Loops pinned | 0.64; 1.11 | 0.51; 0.26 |
 | Loops on cores of their own | 0.65; 0.99 | 0.53; 0.25 |
 
-Pinning hurts, since a pinned thread can't leave a core that the host has taken. No setting changed the lag beyond its noise. The client's loop is what limits a machine that takes others' streams.
+No setting changed the lag beyond its noise. **Two wrong readings** were that pinning hurts, and that one client's loop is the limit. The script adds up threads of one name, and such a generator probably has two loops, which it then pinned to one core.
 On three of those machines alone, the night had a median of 18 ms and a p99 of 150, though no loop waited for long. Each commit then needs all three, and each lost about a core to its host.
+
+## The gap after two deaths
+
+Do bids that don't queue for threads, and fresher batons, shorten a real power loss's gap? The local machine is too busy to time that.
