@@ -114,3 +114,20 @@ On three of those machines alone, the night had a median of 18 ms and a p99 of 1
 ## The gap after two deaths
 
 Do bids that don't queue for threads, and fresher batons, shorten a real power loss's gap? The local machine is too busy to time that.
+
+| Build | Longest gap; longest lag, ms | Lag: median; p99 |
+|---|---|---|
+| 56e557ad | 538; 1,343 | 24; 627 |
+| With both changes | 275; 302 | 20; 98 |
+| With fresher batons alone | 370; 399 | 21; 104 |
+| With both | 330; 639 | 26; 203 |
+
+Those were five Zen 4 machines with 0.6 of a cell, for 14 s. In the last run the bare probes had no majority within 25 ms in 7 of those seconds. With one machine slowed instead, the p99 was 63 ms with 32 hand-overs at once, and 39 with 256.
+
+## The targets, on the finished code
+
+1. Do the first target, the 25 machines' target, and the striped stream's three points hold for their whole length? In how many seconds do the bare probes find no majority?
+2. What does a cell now cost beside c5f07634, in turn on the same hosts?
+3. Does a striped stream's highest rate triple from 5 machines to 20?
+
+The 25 machines also run as several smaller clusters at once. 80 are not borrowed, since 25 don't hold.
