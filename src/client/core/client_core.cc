@@ -107,14 +107,13 @@ void ClientCore::end_turn() {
   }
   touched_.clear();
   ending_turn_.reset();
-  if (const std::optional<Time> next = links_.flush(now, rest())) flush_timer_->set(*next);
+  if (const std::optional<Time> next = links_.flush(now, longest_rest())) flush_timer_->set(*next);
 }
 
-Links::Rest ClientCore::rest() const {
+Duration ClientCore::longest_rest() const {
   if (!may_rest_) return {};
-  const Links::Rest& most = may_turn_slowly() ? kRestForJobs : kRest;
-  return {std::clamp((static_cast<int64_t>(streams()) - 1) * kRestPerOtherStream, Duration(), most.longest),
-          most.most_bytes};
+  return std::clamp((static_cast<int64_t>(streams()) - 1) * kRestPerOtherStream, Duration(),
+                    may_turn_slowly() ? kLongestRestForJobs : kLongestRest);
 }
 
 void ClientCore::stop_idling() {

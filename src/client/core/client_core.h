@@ -18,13 +18,10 @@ class ClientCore {
  public:
   /// For `Links::flush`. A client with few streams has little to gather. See
   /// journal/measurements/packets-and-waits.md.
-  ///
-  /// Those bytes cost more than the packet that carries them. By the next turn they might need two of the
-  /// largest.
-  static constexpr Links::Rest kRest{std::chrono::milliseconds(2), size_t{32} << 10};
+  static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
   /// While it `may_turn_slowly`. It is the one long wait on a job's way, and sets how often the nodes answer.
   /// See journal/decisions/one-cadence.md.
-  static constexpr Links::Rest kRestForJobs{std::chrono::microseconds(3500), SendQueue::kPartBytes};
+  static constexpr Duration kLongestRestForJobs = std::chrono::microseconds(3500);
   static constexpr Duration kRestPerOtherStream = std::chrono::microseconds(100);
 
   ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
@@ -54,7 +51,7 @@ class ClientCore {
   void receive(NodeId from, wire::FromNode& message, Time now);
   void defer_end_of_turn();
   void end_turn();
-  Links::Rest rest() const;
+  Duration longest_rest() const;
   void stop_idling();
   void ring_alarms(Time now);
   void tick();

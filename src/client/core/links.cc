@@ -13,6 +13,10 @@ constexpr Duration kRejectionIsFinal = std::chrono::seconds(1);
 constexpr Duration kUnusedFor = std::chrono::seconds(10);
 constexpr Duration kInUseFor = std::chrono::seconds(1);
 
+/// So many bytes cost more than the packet that carries them, and end a link's rest. By the next turn they
+/// might need two of the largest.
+constexpr size_t kWorthAPacket = size_t{32} << 10;
+
 /// A trial of a relay is an empty append, with its number in a pass that no writer reaches.
 constexpr uint32_t kFirstTrialPass = 0xFFFE'0000;
 
@@ -71,17 +75,17 @@ void Links::send_soonest(NodeId node, const roundlog::Request& request, const ro
     send(*via, wire::Relay{node, trial_like(request, *trial)});
 }
 
-std::optional<Time> Links::flush(Time now, const Rest& rest) {
+std::optional<Time> Links::flush(Time now, Duration longest_rest) {
   std::optional<Time> next;
   for (auto& [id, node] : nodes_) {
     if (node.outbox.size() == 0) continue;
-    if (now < node.rests_until && node.outbox.size() < rest.most_bytes) {
+    if (now < node.rests_until && node.outbox.size() < kWorthAPacket) {
       next = std::min(next.value_or(Time::max()), node.rests_until);
       continue;
     }
-    if (rest.longest != Duration()) ping_if_due(id, node, now);  // A tick may never find it awake.
+    if (longest_rest != Duration()) ping_if_due(id, node, now);  // A tick may never find it awake.
     node.outbox.drain_to(node.link);
-    if (!view_.is_own(id)) node.rests_until = now + std::min(node.link.last_round_trip(), rest.longest);
+    if (!view_.is_own(id)) node.rests_until = now + std::min(node.link.last_round_trip(), longest_rest);
   }
   return next;
 }

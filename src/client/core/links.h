@@ -50,15 +50,12 @@ class Links {
   /// Makes or keeps a link, as sending does.
   void keep(NodeId node) { use(node); }
   void keep_all();
-  /// A packet costs far more than its bytes. So a link rests after a write, for its last ping's round trip or
-  /// `longest`, and many streams share the next packet. A network or a node that chokes then gets fewer. The
-  /// link to a generator's own node has no packets, and no rest.
-  struct Rest {
-    Duration longest{};
-    size_t most_bytes = 0;  ///< So many end it.
-  };
   /// Writes to the links that aren't resting. Returns when to call it again for the others.
-  std::optional<Time> flush(Time now, const Rest& rest);
+  ///
+  /// A packet costs far more than its bytes. So a link rests after a write, for its last ping's round trip or
+  /// `longest_rest`, and many streams share the next packet. A network or a node that chokes then gets fewer.
+  /// The link to a generator's own node has no packets, and no rest.
+  std::optional<Time> flush(Time now, Duration longest_rest);
   /// Whether all that is meant for usable nodes has been handed to the system.
   bool all_sent() const;
 

@@ -161,13 +161,13 @@ TEST_F(Rests, OfAUsersLinksAreShort) {
 
 TEST_F(Rests, OfAJobsLinksAreLongButItsOwnNodesHasNone) {
   cluster.core.links().view().set_own(0);
-  send(/*job_run=*/1, 20'000);
+  send(/*job_run=*/1, 5'000);
   EXPECT_EQ(writes_to(0), 400);
   EXPECT_NEAR(writes_to(1), 400 / 3.5, 10);
 }
 
 TEST_F(Rests, EndWithEnoughBytes) {
-  send(/*job_run=*/1, SendQueue::kPartBytes);
+  send(/*job_run=*/1, 40'000);
   EXPECT_EQ(writes_to(1), 400);
 }
 

@@ -20,7 +20,7 @@ namespace {
 /// Each tick adds half of itself to a round's lag, twice. journal/decisions/sweep-threads.md has the cost of
 /// others.
 constexpr Duration kTick = std::chrono::microseconds(500);
-/// A job's rounds wait for a long turn of its client's loop anyway. See journal/decisions/longer-turns.md.
+/// A job's rounds wait for their client's links anyway. See journal/decisions/one-cadence.md.
 constexpr Duration kTickForJobs = 2 * kTick;
 constexpr Duration kLate = std::chrono::milliseconds(3);
 /// A thread that is awake anyway calls for help sooner.
