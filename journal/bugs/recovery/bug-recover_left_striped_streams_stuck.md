@@ -22,14 +22,14 @@ The consumer also closes a substream that holds it up while a later set exists. 
 
 ## Jobs
 
-The rule that a substream starts again was in its generator, so it missed those that were done. It is now in each replica's generator, which compares its node's cursor with the joiner's words.
+The rule that a substream starts again was in its generator, so it missed those that were done. It is now in each replica's generator, which compares its node's cursor with the joiner's words. Since [stripes are dealt](../../decisions/dealt-stripes.md), only a substream that is done needs it.
 
 ## Limits
 
 - If a hole lies before the cursor, in the last set, the next producer starts at the hole. The consumer's error then names an earlier round to go on from.
 - A lost cursor in an endless shot leaves no observables so far, so Python refuses it, as for any stream.
 
-The scripts are the five in `tests/bugs/fixed` that use `striped_lab`.
+The scripts are those in `tests/bugs/fixed` that use `striped_lab`.
 
 ## What failed
 
