@@ -1,5 +1,7 @@
 # Longer turns for jobs
 
+The turns of 4 ms have since given way to [one cadence](one-cadence.md). The other changes stay.
+
 **With a cell's 620 streams at a tenth of their rates, nodes and generators take 0.54 to 0.72 of 0.4.0's CPU. At 0.7 of their rates they take 0.79 to 0.90, where the aim was 0.6.**
 Those figures include [envelopes](envelopes.md) and the local link, and not thin entries, [with which](#with-thin-entries) they are 0.56 to 0.64, and 0.67 to 0.72. A job's median lag rose from 8.5 to about 17 ms.
 
@@ -60,7 +62,6 @@ The same set-up with another seed, a later commit (6c886c09) and `--thin`, in th
 ## What it costs
 
 Long turns add about 5 ms to a job's median lag, and one sync a turn 2.5 more. That leaves less margin to 50 ms on a host that stalls: see the last column's later passes.
-To trade back, lower `TurnClock::kLongestPeriodForJobs`. At 2 ms, the sync and the pings are as in 0.4.0 too.
 
 ## What lost, or wasn't built
 
