@@ -1,6 +1,7 @@
 # Cold streams
 
-**At 0.7 of a cell, fetching a stream's state at once saves about 7% of the nodes' and generators' CPU, and a longer linger about 11% more.**
+**At 0.7 of a cell, fetching a stream's state at once saves about 7% of the nodes' and generators' CPU, and a longer linger about 7% more.**
+With those and the shorter turns, they take 0.77 to 0.88 of what 0.4.0 does, where the aim was 0.6. One node with 10,000 streams lags far less than 0.4.0, and still doesn't hold.
 
 ## The problem
 
@@ -39,7 +40,7 @@ So the shared cache is of little use there, and a miss that others wait for cost
 | No branch in a prefetch | Its loop ran from one address to another, so the processor couldn't go on to the next stream until it knew them. |
 | `SmallQueue` | Queues that hold an item or two lie inside their owner. A `std::deque` walked through cold memory of its own. |
 | `Convoy` | The pool's thread and the loop send each other plain lists, in place of a closure and a weak pointer for each batch. |
-| Workers' far tasks | They wait in lists by time, and not in the heap. With 10,000 streams, twelve threads spun for the lock while one walked that heap. |
+| Workers' far tasks | They wait in lists by time, and not in the heap. With 10,000 streams the workers took twice as much for a batch on twelve threads as on three, and the guess is that they spun for the lock while one walked that heap. |
 | Slabs of 16 pages | For blocks of 1 to 14 KB. With 32 pages and two other settings, the allocator fell from 0.089 cores to 0.055, and the whole didn't move, in one run. |
 | The linger | Past 20,000 batches a second at a node, a small window waits for longer than 8 ms, in proportion, and at most 24. |
 
@@ -53,24 +54,39 @@ So the shared cache is of little use there, and a miss that others wait for cost
 | The first four rows above, and the slabs | 2.02, 1.87, 1.96 | 44, 27, 41 | 59, 31, 61 |
 | And a linger of 16 ms | 1.82, 1.85, 1.53 | 33, 34, 33 | 42, 39, 37 |
 
-Those five weren't timed apart: each is within the noise by itself. Some runs moved their links to socket threads, which costs CPU and lag, and with the longer linger fewer did.
+Those five weren't timed apart. The linger's gain ranges from 1 to 22%, and 7% is that of the medians. As it landed, a cell's linger is shorter than 16 ms. Some runs moved their links to socket threads, which costs CPU and lag, and with the longer linger fewer did.
+
+The same set-up, with all that landed and turns of 1 ms, in turn with 0.4.0:
+
+| | Cores | Median lag, ms | Worst stream's p99 |
+|---|---|---|---|
+| 0.4.0 | 1.86, 1.98, 2.05 | 9.0, 8.9, 9.3 | 19, 21, 19 |
+| Now | 1.63, 1.71, 1.57 | 9.2, 10.2, 9.5 | 23, 25, 24 |
 
 **The linger is a trade-off,** and [was once declined](../measurements/client-cost.md#fewer-batches-and-fewer-workers-neither-was-kept) for all loads. It adds its growth to the p99 of streams with small windows.
 So the first target's night, at 16,000 batches a second, keeps 8 ms. A generator knows only its own streams, and takes the others to have as many. One that has taken over more so lingers longer, just when its loop is short of time.
 
 ## One node with 10,000 streams
 
-It is being measured.
+The whole big night at a twentieth of its rates, on one node of 20 units and the same 32 virtual cores, with its generator. Jobs of 14 s, in turn. The lags include each job's start.
+
+| | Median lag, ms | p99 | Rounds refused, millions | The loop, in cores | The pool's thread | The workers |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 210, 852, 328 | 868, 3,932, 4,391 | 0.1, 18, 7.7 | 0.98, 0.94, 0.94 | 0.86, 0.73, 0.76 | 4.1, 8.2, 8.3 |
+| Now | 38, 87, 48 | 332, 3,129, 389 | 0, 7.1, 0 | 0.99, 0.98, 0.99 | 0.64, 0.65, 0.68 | 3.8, 6.3, 4.2 |
+
+**It doesn't hold.** The pool's thread has room now, but the loop is still full. Before the job's clocks start, 10,000 open streams take 0.3 of it, with no batch at all.
+Under load, 23% of it is the fetching itself, and 14% its ticks. The second run's collapse, in which the workers took half as much again, wasn't traced. The far tasks' lists weren't timed by themselves.
 
 ## How it was measured
 
-Profiles came from five nodes on four cores, with a preloaded library that slows every clock and timeout eightfold. Turns, batches and packets then keep their real sizes. The threads' cores came within a fifth of those on real machines.
+Profiles came from five nodes on four cores, with a preloaded library that slows every clock and timeout eightfold. Turns, batches and packets then keep their real sizes. The threads' cores came within about a quarter of those on real machines. Single profiles of the same load differed by 0.07 cores.
 
 ## What wasn't built
 
 | Option | Why |
 |---|---|
 | No commit for a node that sends its corrections early | It would save one visit of three. But a hedge that comes after its append would wait up to 100 ms. |
-| Rarer cursors and reports among very many streams | They are about a third of the loop with 10,000 streams. But takeover, `max_errors` and admission all go by their age. |
+| Rarer cursors and reports among very many streams | With the ticks, they may be a third of the loop with 10,000 streams. But takeover, `max_errors` and admission all go by their age. |
 | Several threads for the pool, or [shards](socket-threads.md#threads-against-shards) | Shards are still the only design that has held that load with room to spare. |
 | Skipping a frame's checksum under TLS | Under 1%, for a change of the wire. |

@@ -1,6 +1,6 @@
 # TLS records stay with OpenSSL
 
-**Our own records and cipher saved 0.10 of the 1.70 cores that a cell's node and generator take. They are not merged.** `experiments/own-tls-records.patch` has them, with their tests.
+**Our own records and cipher saved about 0.09 of the 1.7 cores that a cell's node and generator take. They are not merged.** `experiments/own-tls-records.patch` has them, with their tests.
 
 ## The problem
 
@@ -20,6 +20,6 @@ A machine of a full cell sends 116 MB/s and receives as much. On 256-bit VAES, t
 | A newer OpenSSL | Not measured | Later versions have VAES code for AVX-512, and so should give most of that gain with no change here. |
 | TLS in the kernel | | These kernels lack it. |
 
-The figures are of five local nodes with [slowed clocks](cold-streams.md#how-it-was-measured), from two profiles with the library and three without.
+The figures are of five local nodes with [slowed clocks](cold-streams.md#how-it-was-measured), from two profiles with the library and three without. The whole fell from 1.70 and 1.63 cores to 1.60 and 1.61, so only the cipher's own share is outside the noise.
 
 Neither way changes its key in a long connection, though RFC 8446 advises that after 2^24.5 full records, or 380 GB.
