@@ -139,6 +139,12 @@ A model that wrote none of the code ran 290 scripts of earlier bugs at 01134ab1,
 | `a_power_loss_starts_no_storm_of_takeovers` | The load: it found the machine too busy before any fault. It wasn't run again. |
 | `a_job_resumes_when_its_links_heal` (1.0 s against 0.7), and the control of `two_deaths_add_no_lag_beyond_the_takeover` (411 ms against 300) | Probably the load, but that isn't shown. The first passed one run at d1132ccd. |
 
+Eight of the scripts on upgrades and clocks ran again at 0fb3fa45, which refuses programs before 0.4.0. Five passed. `a_failed_start_in_an_upgrade_keeps_the_journal`, `a_job_submitted_in_an_upgrade_shuts_out_no_node` and `a_low_latency_stream_stops_no_upgrade` now fail at their first wait for the old release's nodes, before any fault. That is what the refusal would cause, but its message wasn't read.
+
+## The tutorials
+
+`scripts/demo`, the README's example and four tutorials ran as written on a fresh clone of d1132ccd. The tutorial on 10⁻¹² was only read. The wheel's build didn't finish on that busy machine, so nothing was run from it.
+
 ## The night's record
 
 60 users each submitted a job to three local nodes with TLS, at d6883beb. One node was killed, and started again. The users' `core_seconds` added up to 1.02 times the CPU time of all the cluster's processes in `/proc`, with clocked, counted, split and extended jobs.
