@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws one stream's sustained time per round against distance, beside one window's time.
 
-.venv/bin/python bench/sustained_plot.py bench/sustained.csv docs/distance.png
+.venv/bin/python bench/sustained_plot.py bench/sustained.csv docs/sustained.png
 
 Each row is a noise and a distance. `rounds_per_s` is a rate that one stream kept up with on `cores`.
 `window_us_per_round` is from `seamgrid bench distance`, on `window_cores`. Either pair may be left empty.
@@ -29,7 +29,7 @@ def draw(axes: Axes, rows: list[Row], time_us: Callable[[Row], float], cores: st
         )
         for row, point in zip(curve, points, strict=True):
             # Curves often meet at a round a microsecond, so each has its own side.
-            offset = ((0, -11), (0, 5), (13, 5))[number % 3]
+            offset = ((0, -11), (0, 5), (20, 5))[number % 3]
             axes.annotate(
                 row[cores], point, offset, textcoords="offset points", ha="center", color=colour, fontsize=8
             )

@@ -576,3 +576,21 @@ Each was judged by someone who didn't change it, unless its row says otherwise.
 | The tests of turns and envelopes, and taps that read frames | As strict |
 
 **A whole run at 8492954b failed 92 entries,** all under the address sanitizer, with one cause: the new vector code for backers' offers subtracted 1 from a signed word whose top slot was set. It now uses the wrapping instruction.
+
+## With dealt stripes, one cadence and the refusal of old programs
+
+Two testers who wrote none of these judged them, except where the table says otherwise.
+
+| Test | Verdict |
+|---|---|
+| The simulator's jobs | Strict again: every segment's edges are compared. |
+| The fix behind `Failover.RoundsTakeADetour*` | Sound. Of 12 copies on one core, 12 pass with it, and 3 without. |
+| `tests/faults/ledger.py` | Stricter, by reading |
+| `irregular_model` | It was still looser than at first. A new test compares the original models with the reference. |
+| The comparison of Raft logs | Its script fails without it. 1,000 new simulator seeds pass with it and without it, so only the script and a unit test guard it. |
+| `an_interrupted_recover_leaves_all_to_resume` | As strict. It kills `recover` at another line of the log, since no etcd starts for the reading. |
+| `striped_jobs.test.cc` | The tests of resending and trimming went with those mechanisms. The limit after a cut link is tighter. **One bound is looser:** a machine may make 2,000 of 3,000 rounds, and not 900, since stripes no longer go in turn. |
+| Mixed clusters with programs before 0.4.0 | Seven tests are retired for `tests/upgrades/test_older_programs.py`, which checks the refusals and three releases' data. About 35 others now upgrade all nodes at once. As strict for what is still promised. |
+| `a_drain_in_an_upgrade*`, and `an_upgrade_with_a_file_from_before_one_replacement*` | **Narrower.** The first now starts from 0.4.0. The second no longer goes node by node. |
+| `PrefixCount.*`, `LocalCount.*`, and the test of a failed split | Not judged, and none is a fault test. Ranges now come in order, and the dealer's tests cover other orders. |
+| `TurnClock.JobsAloneHaveOnePeriod` | Not judged. It follows the new mechanism, and is no fault test. |

@@ -131,3 +131,65 @@ Those were five Zen 4 machines with 0.6 of a cell, for 14 s. In the last run the
 3. Does a striped stream's highest rate triple from 5 machines to 20?
 
 The 25 machines also run as several smaller clusters at once. 80 are not borrowed, since 25 don't hold.
+
+All were Zen 4, and 3 ms apart. The nights, the cell and the first striped runs had d03522d1, and the rest 146ead74, whose job links write at 32 KiB. Probes ran beside the nights, the first striped runs and the part, and cost CPU there. No run had a wrong or missing correction.
+
+### The first target
+
+Three clusters of five ran the night for 300 s at once. One machine was slowed for 60 s, two lost power 40 s apart, and both returned after another minute. **None holds.**
+
+| Mean steal | Lag: median; p99, ms | Longest gap, ms | Seconds without a majority, by the probes | Streams over 50 ms, without those seconds |
+|---|---|---|---|---|
+| 1.1 | 19; 92 | 405 | 27 | 287 |
+| 1.4 | 26; 216 | 312 | 31 | 400 |
+| 1.6 | 45; 8,585, with refusals | 1,131 | 106 | 400 |
+
+Only 15 such seconds may be left out, so these hosts can't show the target. But the streams were late outside them too, so the hosts aren't the whole cause.
+In the best run, 35% of the rounds were late in the 20 s after the second death, and under 2% in most calm spells. The worst was late before any death. It wasn't traced, and c5f07634 didn't run there, so it may be a regression.
+
+### A cell, in turn with c5f07634
+
+15 s each, on one cluster, in this order.
+
+| Build | Busy cores | Units; generator; node | Lag: median; p99, ms | Mean steal |
+|---|---|---|---|---|
+| c5f07634 | 5.03 | 2.19; 1.02; 0.89 | 20; 66 | 0.9 |
+| New | 4.74 | 1.96; 0.94; 0.80 | 18; 61 | 0.7 |
+| c5f07634 | 5.19 | 2.21; 1.06; 0.89 | 29; 209 | 1.1 |
+| New | 4.63 | 1.98; 0.88; 0.76 | 29; 166 | 1.6 |
+| c5f07634 | 5.05 | 2.25; 1.04; 0.85 | 57; 922 | 1.8 |
+| New | 4.83 | 2.07; 0.96; 0.78 | 25; 170 | 0.9 |
+| New, with thin entries | 4.70 | 2.15; 0.96; 0.71 | 32; 108 | 1.7 |
+
+**All CPU is 0.89 to 0.96 of c5f07634's,** against a target of 0.75. The lag follows the steal more than the build, so no gain in it is shown.
+
+### Striped streams
+
+Endless streams with the substreams that they chose. *Behind* means that the backlog grew.
+
+| Distance and noise | Rounds/s | Machines | Seconds | Lag: median; p99, ms |
+|---|---|---|---|---|
+| 51, 0.1%, with a power loss | 1M | 5 | 120 | 21; 330 |
+| 51, 0.3% | 0.4M; 0.55M; 0.7M | 5 | 15 | 47; 487. Then 844; 1,147 and 3,097; 6,554, both behind |
+| 27, at 0.1, 0.3 and 0.5% | 1M | 5 | 12 | 10; 23. 21; 41. 20; 52 |
+| 39, 0.1% | 1M | 5 | 12 | 19; 67 |
+| From here on, 146ead74. 51, 0.3% | 0.2M; 0.3M; 0.4M | 5 other ones | 15 | 13; 41. 14; 45. 35; 141 |
+| 51, 0.1% | 1M | Those 5 | 30 | 114; 2,179, behind |
+| 51, 0.3% | 0.6M; 1M; 1.5M | 20 | 15 | 23; 61. 36; 173. 171; 436 |
+| 51, 0.5%, with a power loss | 1M | 20 | 60 | 3,293; 5,243, behind |
+| 51, 0.3%, with a power loss | 1M | 10 | 55 | 2,769; 3,211 |
+| 39, at 0.3 and 0.5% | 1M | 10 | 12 | 23; 65. 132; 299 |
+| 51, 0.1% | 1M | 10 | 12 | 16; 46 |
+
+None of the three points holds on its own number of these machines. At 0.3%, five machines kept up with 0.4M and not 0.55M, and twenty with 1.5M: about three times as much. But five held 0.3M, and twenty didn't hold 0.6M, so the rate that holds isn't shown to triple.
+The streams that fell behind had only 4.8 to 5.1 of 8 cores busy, beside one stolen. Why the rest stayed idle wasn't traced.
+
+### 25 machines
+
+| Load | Seconds | Lag: median; p99, ms | Streams over 50 ms | Streams that moved | Busy cores |
+|---|---|---|---|---|---|
+| The part. Two machines are slow for 50 s, and a rack is dead for 40. | 120 | 51; 3,162, with refusals | All | 2,520 | 5.1 |
+| 0.3 of it, calm | 25 | 14; 41 | 273 | 1,265 | 2.6 |
+
+The longest gap was 724 ms. The probes of four cells had no majority in 36 to 48 of the 120 seconds, though the injected faults and our own load may have caused that.
+Servers and generators took 99 cores, or 4 a machine. The second target allows 3.1.
