@@ -1641,3 +1641,95 @@ These were scratch scripts. A job's counts were compared with those of the same 
 **The verdict on thin entries:** they keep the promises, and should stay an option. Their tail is longer, and two dead disks with one bad block cost a stream's work.
 
 Not run: separate machines, a real power loss, racks, `--replicas 3`, `restores --old_disks rebooted`, `scripts/faults upgrade`, and the soak.
+
+## The check of dealt stripes, relief and the replay of etcd, at 4d41de50
+
+By a model that wrote none of those. **The recorded check is inconclusive.** It ran at the lowest priority, at a load of 340 to 520 on 32 cores. Six runs failed on `service`, three were stopped, and none reached its end.
+No record shows a lost round or a wrong answer. Later changes to the nodes' queues and prefetching were only read.
+
+### New promises, and what checks each
+
+The brief's promises and the earlier ones are as above.
+
+| The manual promises | Checked by |
+|---|---|
+| A job's striped stream has the unstriped counts, though late stripes are sent again. What counts was saved on a majority. | `--jobs_alone --count_copies`, and the stories below |
+| Takeovers from brief batons, and relief, change no count, beside 0.4.0 too | The same |
+| `recover` keeps each change that an answering disk has, and deletes nothing on an unsure entry | Stories |
+| After `recover`, a striped consumer passes no hole without an error, and reads all later shots | Stories |
+| A power loss while a node joins leaves nobody waiting | Stories |
+| Programs before 0.4.0 are refused, and that loses nothing | Stories |
+| A late machine whose history can't be joined is refused | Authors |
+
+### The record
+
+Each run is `scripts/faults run --hold_s 1 --scale 0.05`. A run that ends early also has 17 violations which only say that its streams weren't closed and read to their ends.
+
+| Run | Seed | Faults begun | Rounds read | Jobs | End |
+|---|---|---|---|---|---|
+| `--part 1 5` | 69010 | 11 | 1,154,720 | 3 | Stopped |
+| `--part 2 5` | 69020 | 9 | 813,826 | 2 | **Not whole 120 s after `old-disk:1`** |
+| `--part 3 5` | 69030 | 9 | 997,742 | 2 | **The same after `old-disk:2`.** All served by the last look. |
+| `--part 4 5` | 69040 | 8 | 692,273 | 2 | **The same after `empty-journal:2`** |
+| `--part 5 5` | 69050 | 9 | 1,164,308 | 3 | **The same after `old-journal:2`** |
+| `--count_copies --all_threads` | 69060 | 4 | 1,028,927 | 2 | **The same after `old-disk:2`** |
+| `--jobs_alone --count_copies` | 69070 | 9 | | 7 | Stopped |
+| The same, with thin entries | 69080 | 9 | | 6 | **`machine add` found no quorum.** |
+| `--resume_all` | 69090 | 2 | 298,704 | 0 | Stopped |
+
+Each judged job had its undisturbed counts. Eight readings of the disks found batches, and none of those was short.
+
+All six failures came while a node joined etcd. In three of the four whose logs were read, nodes that nobody had harmed were without a quorum, and learners took up to 48 s to become voters. That fits [starved nodes](../decisions/handshakes.md#the-starved-job-again), but it isn't proved, and the joining had changed.
+The striped runner, the restores and both upgrades weren't started.
+
+### Earlier runs, as the code landed
+
+These met loads of 100 to 200.
+
+| Code | Run | Result |
+|---|---|---|
+| 9511a6a0 | Thin entries under jobs alone, 10 faults; `--resume_all`, 4; `faults upgrade` from c5f07634, 8; the striped runner; `upgrade-test` with TLS. Seeds 68080 to 68150. | No violation. The upgrade delivered 8,318,425 rounds. |
+| 6b3b950f | Seven grey faults under jobs alone, seed 68200, and 300 seeds of the simulator | No violation |
+| Dealt stripes, before they landed | Thin entries under jobs alone, seed 68300 | Stopped by a limit of 500 s in its seventh fault, with no violation. `kill:5` took 125 s to be whole and served. |
+| The fix of false reports of loss | `restores --old_disks rebooted`, seeds 71001 to 71010, and 1,250 seeds of the log's simulators | No violation |
+
+### Stories on real nodes
+
+These were scratch scripts.
+
+| Story | Result |
+|---|---|
+| Clients open and delete streams until the power fails. One node of three is wiped, and one stays dead. | **At first the replay failed on sound files in most runs, and confirmed changes were lost.** A saved copy lacks the nodes' counts of deletions. After the fix, five runs lost nothing. |
+| The same, with etcd's store or log damaged | 15 runs before that fix: no round was lost, and no node crashed. |
+| The same, with only `control/catalog` removed from the last disk | `recover` refuses, as no node has a copy, though etcd's files and the journal are whole. |
+| A leader is cut off with deletions in its log, and the streams go on | No round lost. Two of six runs named an unsure deletion. |
+| A cell goes back, and a striped consumer ends at the break, or only looks | **At first 20,000 shots were skipped, or the state erased, with no error.** After the fix, ten random stories had 23 breaks, each with its error. |
+| The power fails while a node joins, 16 times | All resumed, and no change was lost. |
+| A majority is upgraded, and a minority of 0.2.0 or 0.3.0 runs on for two minutes | Four runs lost nothing. |
+| Random striped jobs, with kills, pauses, wipes, drains and quotas | 21 runs, with 300 faults, had the unstriped job's counts. Six had clocks of a million rounds a second or more. |
+| The same unstriped, with gaps | Eight runs, with 153 faults, had the calm job's counts. Four mixed with 0.4.0. |
+
+### One job for two hours, at 2dbbda62
+
+`scripts/faults soak --job --minutes 120`, on two cores that others' compilers and tests used too. It had 46 faults and 217 short jobs. The job delivered all its 108 million rounds, with none wrong or missing.
+**It fails the bound of 10% on seven figures.** These are medians of sixths of the samples, for the two nodes that never restarted.
+
+| Figure | Second sixth | Last sixth |
+|---|---|---|
+| The machine's load | 101 | 185 |
+| The cluster's CPU, in cores | 1.36 | 1.08 |
+| The worst lag of a second, ms | 46 | **135** |
+| Backlog, rounds | 525 | **780** |
+| Node, MiB | 110, 114 | 119, 122 |
+| Generator, MiB | 61, 53 | 58, **59** |
+| Unit, MiB | 43, 43 | 43, 42 |
+| etcd, MiB | 44, 45 | **53, 54** |
+| Shared memory, MiB | 2.8, 2.7 | **4.3, 4.1** |
+| Journal, MiB | 180, 180 | 184, 180 |
+
+Lag rose, and CPU time fell, when a whole CI began on the same cores, so neither can be judged. Shared memory rose fastest then too. Part of it is the touched part of rings of a fixed size. The one generator rose only in the last sixth, and wasn't traced.
+
+**A wrong guess.** The nodes grew by 0.7 MiB a minute for half an hour, which looked like a leak. The heap was full of `Store::cached_`, which keeps a trimmed batch's place until 256 MB more have come. So it is bounded, and the rise slowed to 0.1 MiB a minute.
+
+**etcd's memory levels off.** Here its heap stayed at 39 to 42 MiB, and its resident memory rose ever more slowly towards a quarter more, which is the collector's allowance: 26, 44, 47, 51, 51 and 53 MiB.
+Three other nodes took 20 writes a second for 50 minutes. Two stayed at 23 MiB from write 18,000 to 60,000. The third had 25.2 MiB there, 28.2 at 40,000 and 28.8 at 60,000, with a level heap.
