@@ -33,7 +33,8 @@ void prefetch_object(const T* object) {
 /// Fetches these bytes, and the start of all that they seem to point to on the heap: the insides of
 /// containers, counts of owners, and closures. They are only looked at for hints, so they may be padding, or
 /// be changing on another thread.
-[[gnu::no_sanitize("address", "thread")]] inline void prefetch_with_parts(const void* start, size_t size) {
+[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] inline void prefetch_with_parts(const void* start,
+                                                                                      size_t size) {
   constexpr int kBitsOfAHeap = 38;
   const auto first = reinterpret_cast<uintptr_t>(start);
   if (start == nullptr) return;

@@ -173,6 +173,7 @@ std::string jobs_html(const Json& jobs) {
                               {"errors", "Errors", Style::kCount}};
   std::erase_if(columns, [&](const Column& column) {
     return std::all_of(rows.begin(), rows.end(), [&](const Json& row) {
+      // NOLINTNEXTLINE(readability-container-size-empty): `empty()` is false for every JSON string.
       return row.at(column.key).is_null() || row.at(column.key) == "";
     });
   });

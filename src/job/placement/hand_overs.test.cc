@@ -36,7 +36,10 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
     Blob spare;
     for (Time now = Clock::now(); !stream.is_over(); now += 20ms) {
       if (stream.has_delivered() && !die) stream.release(now);
-      if (stream.has_delivered() && die && (spare = stream.spare_baton()).size() != 0) stream.drop();
+      if (stream.has_delivered() && die) {
+        spare = stream.spare_baton();
+        if (spare.size() != 0) stream.drop();
+      }
       stream.tick(now, clock);
       std::this_thread::yield();
     }
