@@ -106,6 +106,9 @@ Whole runs in turn, on a host that was taking cores, gave these medians in µs a
 
 Those runs can't resolve less than a tenth, and the first table's quiet ones showed no gain either. So the slots and the warming were deleted, which is 240 lines. `experiments/answer-slots.patch` has them.
 
+Two quiet runs after that took 1.13 and 1.17, 2.28 and 2.29, and 4.08 and 4.10 µs a round, or about 1.29, 1.49 and 1.63 times d=15's. The last two are 6% above [the result](#result), though within its range.
+They weren't in turn with a build that has the slots, so **we haven't ruled out that the slots gained that much at high noise.**
+
 **Wrong guess:** that the junction makes one slice the last to finish. The median slice takes 30 µs to list, check and pack its edges, and the last is seldom the junction's.
 
 ## Not built: slices that start as their rounds come

@@ -105,3 +105,6 @@ Legs of 4 ms cost no more than those of 12, since most now fit one unit. Shorter
 
 A last leg now also takes one unit if it costs less than twice the queue's wait, since one unit's order may pass the queue and a grid's may not. That wasn't timed by itself.
 With both, two runs of 20 s had 17 and 3 misses, and their last corrections took 90 and 66 ms. Three runs of 12 s before had 12, 19 and 27 misses, and 63 to 85 ms. **So the stop still makes some corrections late, and a short run doesn't hold.**
+
+**One run of the whole 300 s didn't hold either.** Its lag was 6.8 ms at the median and 27.6 at the p99, and its last correction took 65 ms. 8 of the 120 streams missed, the worst with a p99 of 422 ms.
+The host took 114 core-seconds during that run, so we don't know how many of the eight missed by the stop.

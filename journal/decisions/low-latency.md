@@ -94,3 +94,4 @@ Its first windows each took the whole pool, since the planner's load is a mean o
 | No grid while work waits, and touched memory | 4.8, 11.7 | 18 | 4.7, 10.9 | 75 | 17% |
 
 **Wrong guess:** that the start was late from cold memory. Without grids it is as good untouched. So a window is now cut for speed only for the units that are free at that moment. That costs about 0.5 ms of the median.
+Five runs of 30 s then had a p99 of 9.7, 9.9, 9.3, 13.2 and 13.4 ms, and a median of 4.3 to 5.1. **So the aim of 10 ms holds in three of five.** In the other two the acknowledgements' p99 was 7.1 and 7.4 ms, not 5.7.
