@@ -594,3 +594,4 @@ Two testers who wrote none of these judged them, except where the table says oth
 | `a_drain_in_an_upgrade*`, and `an_upgrade_with_a_file_from_before_one_replacement*` | **Narrower.** The first now starts from 0.4.0. The second no longer goes node by node. |
 | `PrefixCount.*`, `LocalCount.*`, and the test of a failed split | Not judged, and none is a fault test. Ranges now come in order, and the dealer's tests cover other orders. |
 | `TurnClock.JobsAloneHaveOnePeriod` | Not judged. It follows the new mechanism, and is no fault test. |
+| `a_false_release_makes_no_node_unhealthy`, and `test_shutting_out.py` | Not judged. Their hand-made clients greeted as programs before 0.4.0 do, so nodes refused them for that. They now greet as today's, with the same assertions. |

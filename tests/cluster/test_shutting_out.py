@@ -111,7 +111,8 @@ def test_a_removed_machines_certificate_opens_nothing(
 def is_welcomed(user: Cluster, address: str) -> bool:
     """By node 0."""
     name = tomllib.loads(user.file.read_text())["name"].encode()
-    hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0]]
+    hello = b"\x92\x00\x98\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0, ...
+    hello += b"\xc0\xc2\xa0\xa0\xc2\x01"  # ... nil, false, "", "", false, 1]]
     with connect(address, 0, user.directory / "credentials/client.pem") as caller, suppress(OSError):
         caller.sendall(opening(hello))
         return caller.makefile("rb").read(14)[12:] == b"\x92\x00"

@@ -18,6 +18,10 @@ with nodes.client().open_producer("mine", CIRCUIT) as producer:
 
 
 def packed(value):
+    if value is None:
+        return b"\xc0"
+    if value is False:
+        return b"\xc2"
     if isinstance(value, list):
         return bytes([0x90 + len(value)]) + b"".join(map(packed, value))
     if isinstance(value, str):
@@ -26,8 +30,9 @@ def packed(value):
 
 
 def send(node, message):
+    hello = [0, ["check", node, None, False, "", "", False, 3]]  # The last is how many nodes it knows.
     with socket.create_connection((nodes.host, 21000 + 5 * node)) as link:
-        link.sendall(opening(packed([0, ["check", node]]), packed(message)))
+        link.sendall(opening(packed(hello), packed(message)))
         time.sleep(1.5)
         return link.recv(1 << 16)
 
