@@ -50,3 +50,8 @@ The first version ran on 25 virtual machines, and on five, of which half lost 2 
 | **Not cured:** beside three machines that had lost half of their cores, the other two were filled to 50%, and a quarter to a third of their rounds were late. Their knee was nearer 35 to 40%. | Tried on paper: adding the generator's CPU time to the gauge. That includes streams without a clock, which fill every core. |
 
 The cures are tested on toy generators, but their gain in lag hasn't been measured.
+
+## A probation that began too late
+
+`a_returning_machine_soon_gets_streams` failed once relief was merged: a machine that was cut off for 2 s had no stream 12 s later. Its probation restarted for as long as its mean lateness said that it stalls, which was 3 s after its last stall.
+It now restarts only at a real stall. The test is unchanged. The runs on separate machines predate this, and nobody else has checked it.

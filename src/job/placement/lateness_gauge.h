@@ -32,6 +32,8 @@ class LatenessGauge {
   bool just_passed(const Bound& bound) const { return passes(last_, bound); }
   /// It stops far more than the second best machine. So three of five may, which the median would hide.
   bool stalls() const { return stalls_; }
+  /// In the last sample. `stalls` goes by a mean, which stays high for seconds after the last stall.
+  bool just_stalled() const { return last_.machine > 0; }
   /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
   bool has_slow_disk() const { return has_slow_disk_; }
 

@@ -25,7 +25,8 @@ void Relief::step(Duration gap, double busy, double work, Time now) {
 void Relief::plead(Duration gap, bool is_empty, Time now) {
   is_late_ = gauge_.stalls() || gauge_.passes(Policy::kLate);
   if (!is_late_) late_since_ = now;
-  if (gauge_.stalls() || (is_late_ && gauge_.just_passed(Policy::kCalm))) delayed_at_ = now;
+  if ((gauge_.stalls() && gauge_.just_stalled()) || (is_late_ && gauge_.just_passed(Policy::kCalm)))
+    delayed_at_ = now;
   if (plea_ == 0) {
     // Its mates' lateness is a beat or two older than its own, and may have the same cause.
     if (now < late_since_ + 2 * Policy::kBeat && !(is_empty && gauge_.is_crowded())) return;
