@@ -193,3 +193,8 @@ The streams that fell behind had only 4.8 to 5.1 of 8 cores busy, beside one sto
 
 The longest gap was 724 ms. The probes of four cells had no majority in 36 to 48 of the 120 seconds, though the injected faults and our own load may have caused that.
 Servers and generators took 99 cores, or 4 a machine. The second target allows 3.1.
+
+## Questions for five more machines
+
+1. Is the night that reached 8.6 s a regression? Run it in turn with c5f07634 on the same hosts.
+2. Which thread or wait holds a striped stream that falls behind beside idle cores? Local nodes have neither the network's cost nor the hosts' late wake-ups.
