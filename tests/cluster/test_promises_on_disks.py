@@ -48,3 +48,19 @@ def test_the_census_finds_a_batch_on_no_majority(
 ) -> None:
     holdings = {0: holding(True, True, committed=committed), 1: holding(*second, committed=committed)}
     assert bool(count_copies(holdings, {7: acknowledged}).short) == is_short
+
+
+@pytest.mark.parametrize(
+    ("live", "others", "is_short"),
+    [
+        ([7], "", True),
+        ([], holding(False, committed=True), True),
+        ([], "", False),
+    ],
+    ids=["lost by the others", "deleted after the disks were read", "discarded by the others"],
+)
+def test_the_census_excuses_only_a_deleted_stream_that_a_replica_has_discarded(
+    live: list[int], others: str, is_short: bool
+) -> None:
+    holdings = {0: holding(True, committed=True), 1: others, 2: others}
+    assert bool(count_copies(holdings, live=live).short) == is_short

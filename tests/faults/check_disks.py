@@ -30,9 +30,10 @@ def check_disks(machines: Machines, traffic: Traffic, paused: Collection[int] = 
     lasted = {stream["id"] for stream in machines.status()["streams"]}  # A job may have ended meanwhile.
     streams = [stream for stream in before if stream["id"] in lasted]
     rounds = {s["id"]: max(s["acknowledged"], told.get(s["name"], 0)) for s in streams}
-    census = count_copies(holdings, rounds)
+    census = count_copies(holdings, rounds, live=lasted)
     of_jobs = sum(stream["name"].startswith("job") and stream["unread_bytes"] > 0 for stream in streams)
     print(f"  batches by their copies: {dict(census.copies)}; {len(streams)} streams, {of_jobs} of jobs")
     traffic.note("copies", copies=census.copies, streams=len(streams), job_streams=of_jobs)
-    for message in census.short if census.copies or not streams else ["the disks hold no batch"]:
+    missing = [f"the catalog lacks {name}" for name in told.keys() - {s["name"] for s in streams}]
+    for message in missing + (census.short if census.copies or not streams else ["the disks hold no batch"]):
         traffic.note("problem", promise="durable", message=message)

@@ -10,6 +10,7 @@ whether a stream's last few batches were acknowledged. Those have their bytes wh
 import json
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -23,10 +24,13 @@ class Census:
     short: list[str] = field(default_factory=list)  # The batches that are on no majority.
 
 
-def count_copies(holdings: dict[int, str], acknowledged: dict[int, int] | None = None) -> Census:
+def count_copies(
+    holdings: dict[int, str], acknowledged: dict[int, int] | None = None, live: Collection[int] | None = None
+) -> Census:
     """`holdings` is what `log_holdings` printed for each node. One that is left out holds nothing.
 
     The streams in `acknowledged` must also have so many rounds, whatever the disks know to be committed.
+    A stream that isn't among the `live` was deleted. It is still judged, until a replica has discarded it.
     """
     streams: dict[tuple[int, int], dict[int, dict[str, Any]]] = defaultdict(dict)
     for node, text in holdings.items():
@@ -35,6 +39,8 @@ def count_copies(holdings: dict[int, str], acknowledged: dict[int, int] | None =
     census, reached = Census(), Counter[int]()
     for (stream, _), copies in streams.items():
         replicas = max(copies.values(), key=lambda copy: copy["placement"])["replicas"]
+        if live is not None and stream not in live and not copies.keys() >= set(replicas):
+            continue
         needed_from = max(copy["needed_from"] for copy in copies.values())
         entries = [(node, entry) for node, copy in copies.items() for entry in copy["entries"]]
         held: dict[int, set[int]] = defaultdict(set)
