@@ -66,7 +66,7 @@ struct JobRun {
   bool cancelling = false;  ///< It ends as soon as its counts have been gathered.
   /// By user: how many streams it opens. A user who has only points without a clock has 0.
   std::map<std::string, uint32_t> streams;
-  double cores = 0;  ///< What its clocks are expected to take.
+  double cores = 0;  ///< What its clocks are expected to add to a busy cluster. The queue goes by it.
   JobFile plan;
   JobFile devices;  ///< Empty once it has ended, unless it `keeps_devices`.
   JobFile curves;   ///< For the status page.
@@ -86,9 +86,11 @@ struct JobRun {
   RunUsage usage;                 ///< Set at its end. Earlier releases drop it, and the two that follow.
   std::string waited_for;         ///< What last held it up, or "".
   bool still_waits = false;       ///< For `waited_for`.
+  double cores_alone =
+      0;  ///< What its clocks would take of an idle cluster. 0 if an earlier release has dropped it.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
             ended_ms, failure, room, shots, keeps_devices, counts_splitting, prior_shots, usage, waited_for,
-            still_waits)
+            still_waits, cores_alone)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }

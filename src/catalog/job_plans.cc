@@ -128,7 +128,9 @@ struct JobPlanner {
     const JobRun& run = add.run;
     for (const JobFile* file : {&run.plan, &run.curves}) check_file(*file);
     check_file(run.devices, /*may_have_models=*/true);
-    if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
+    for (const double cores : {run.cores, run.cores_alone}) {
+      if (!(cores >= 0 && cores < 1e12)) throw Error("a job can't take {} cores", cores);
+    }
     job.runs.push_back({.tag = run.tag,
                         .streams = run.streams,
                         .cores = run.cores,
@@ -138,7 +140,8 @@ struct JobPlanner {
                         .submitted_ms = place_in_queue(),
                         .room = run.room,
                         .keeps_devices = run.keeps_devices,
-                        .prior_shots = run.prior_shots});
+                        .prior_shots = run.prior_shots,
+                        .cores_alone = run.cores_alone});
     if (!check_limits(job, !add.extends)) return edit.defer();
     if (pack(job).size() > kMostRecordBytes)
       throw Error(

@@ -58,9 +58,9 @@ std::string pace_text(const Json& job) {
   if (now.is_null()) return text;
   text += fmt::format("\nNow: it gets {:.1f} cores", now.at("cores").get<double>());
   if (job.at("streams") != 0) {
-    text +=
-        fmt::format(", and its clocks want about {:.1f}. Backlog {} rounds, worst lag {:.1f} ms",
-                    job.at("cores").get<double>(), now.at("backlog").dump(), now.at("lag_ms").get<double>());
+    text += fmt::format(
+        ", and its clocks want about {:.1f} if they run alone. Backlog {} rounds, worst lag {:.1f} ms",
+        job.at("cores").get<double>(), now.at("backlog").dump(), now.at("lag_ms").get<double>());
   }
   const std::vector<NodeId> slow = now.at("slow_nodes");
   return text + (slow.empty() ? "." : fmt::format(". Slow nodes: {}.", fmt::join(slow, ", ")));

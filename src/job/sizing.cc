@@ -74,6 +74,10 @@ double cores_for(const std::vector<PreparedEntry>& logged, size_t replicas) {
   return cores;
 }
 
+double cores_alone_for(const std::vector<PreparedEntry>& logged, size_t replicas, double cores_of_machine) {
+  return needs_of(logged, replicas, cores_of_machine).cores;
+}
+
 size_t machines_for(const std::vector<PreparedEntry>& logged, size_t replicas, double cores_of_machine) {
   if (cores_for(logged, replicas) < 1) return 0;
   const Needs needs = needs_of(logged, replicas, cores_of_machine);

@@ -141,7 +141,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
                                       double(before.catalog.members.size()));
   JobRun run{.tag = random_id(),
              .cores = cores_for(paths.logged, replicas),
-             .prior_shots = shots_and_split_runs(prior.counted())};
+             .prior_shots = shots_and_split_runs(prior.counted()),
+             .cores_alone = cores_alone_for(paths.logged, replicas, striping_room(before).units + 1)};
   JobPlan plan{.seed = workload.seed.value_or(fresh_seed()),
                .seconds = workload.seconds,
                .workload = workload.text,

@@ -38,6 +38,18 @@ def test_a_job_that_is_behind_has_time_left_and_a_backlog_everywhere(
     wait_until(lambda: re.search(metric, fetch(page_url(cluster) + "metrics"), re.M))
 
 
+def test_a_jobs_cores_include_the_wake_ups_that_the_queue_leaves_out(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    # These streams take about a third of a core on each node, nearly all of it to wake its threads.
+    slow = {**SMALL, "count": 20, "rate": 1000, "max_shots": 20}
+    job = Job(make_cluster(3, "--units", 1), Sweep(tmp_path, slow))
+    job.finish()
+    shown = job.show()
+    assert shown["cores_wanted"] < 0.3
+    assert 0.8 < shown["cores"] < 1.5
+
+
 def test_job_show_agrees_with_the_report(make_cluster: MakeCluster, tmp_path: Path) -> None:
     job = Job(make_cluster(1), Sweep(tmp_path, {**SMALL, "rate": 1000, "max_shots": 100}))
     report, shown = job.finish(), job.show()

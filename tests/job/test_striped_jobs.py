@@ -153,6 +153,6 @@ def test_many_slow_streams_want_more_cores_than_one_with_all_their_rounds(
         stream = {**SMALL, "count": count, "rate": 40_000 / count, "max_shots": count}
         job = Job(cluster, Sweep(tmp_path / str(count), stream))
         job.finish()
-        return float(job.show()["cores"])
+        return float(job.show()["cores_wanted"])
 
     assert wanted(200) > 0.2 > wanted(1)
