@@ -198,3 +198,5 @@ Servers and generators took 99 cores, or 4 a machine. The second target allows 3
 
 1. Is the night that reached 8.6 s a regression? Run it in turn with c5f07634 on the same hosts.
 2. Which thread or wait holds a striped stream that falls behind beside idle cores? Local nodes have neither the network's cost nor the hosts' late wake-ups.
+3. Does relief still trap a machine that carries others' streams, once the real cost of moves and of the network counts? Two clusters of five run both builds in turn.
+4. Do more stripes in flight carry d=51 at 0.3% on ten machines?
