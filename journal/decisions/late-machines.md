@@ -18,7 +18,25 @@ its history had had a later recovery, or it had a move of a stream to machines t
 
 **Another.** That the machine's copy of the catalog shows the move. It takes the catalog in service within a second of starting, and then only its journal does.
 
+## The refusal alone lost shots
+
+A tester who wrote none of it started the machine *after* `machine add` had registered it, as that command says to. All three serving nodes heard of its later recovery, and took their own data for old.
+`status` advised `recover`, which rebuilt from the late copy: five acknowledged shots were replaced by the abandoned ones, and a finished job was gone. A late machine that was only in the cluster file did the same, once any node restarted.
+
+| Guard | What happened without it |
+|---|---|
+| While a catalog serves, a machine that has yet to join, has a later recovery and serves none counts as silent. That is always safe, since a cut link looks the same. | The catalog stopped, even after the machine was switched off again. |
+| The log drops a peer's state whose placement follows a recovery that its own catalog lacks. | The replicas in service took the abandoned placement. The stream stopped, and in 2 runs of 4 `recover` then waited in vain for the emptied machine. |
+| If no catalog serves, and the newest copy has parted from one that knows none of its holders, `recover` has the operator stop one side. | After a power loss beside the machine, it rebuilt from the late copy. |
+
+**Not chosen:** a check at the late machine's start. It hears nobody if it starts first. Nor the time in a recovery's base, which wraps within weeks, and depends on the clocks.
+
+A first version of the last guard took the side with more disks and a recovery of its own. That missed a last disk, and a whole backup that had resumed by itself.
+
+**What remains.** After a power loss beside such a machine, the catalog waits for `recover`. Histories from before 0.4.0 have no record of their terms, so that guard can't see them part.
+
 ## Tests
 
 `a_late_machine_that_cannot_join_keeps_its_streams` and `a_late_machine_with_a_missed_move_keeps_its_streams` follow the steps, and read both histories' shots. `recover_for_a_late_machine_brings_back_no_removed_one` passes now.
 The three scripts that ask for the machine to join with its disk still fail.
+`a_late_machine_replaces_no_shot_of_the_history_in_service` and its three variants check the guards.

@@ -85,6 +85,12 @@ void Placer::learn_placement(Replica& replica, const Placement& placement) {
   take_up(replica);
 }
 
+bool Placer::is_past_unknown_recovery(const Replica& replica, const Placement& placement) const {
+  constexpr uint64_t kLeastLeap = uint64_t{1} << 32;  // Of `recovery_base`.
+  return placement.version >=
+         std::max(replica.votes.placement.version, cluster_.recovered_until) + kLeastLeap;
+}
+
 void Placer::on_old_disk(bool may_have_twin) {
   store_.distrust();
   parts_.rejoin.distrust_votes(may_have_twin);

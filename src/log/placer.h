@@ -43,6 +43,9 @@ class Placer {
   /// Starts the work for a replica that is new to this run, or has a new placement.
   void take_up(Replica& replica);
   void learn_placement(Replica& replica, const Placement& placement);
+  /// Whether a peer's `placement` follows a recovery that this node's catalog lacks. Only the catalog can
+  /// tell whether that history goes on, or was left behind. See journal/decisions/late-machines.md.
+  bool is_past_unknown_recovery(const Replica& replica, const Placement& placement) const;
   void on_old_disk(bool may_have_twin);
 
  private:

@@ -312,7 +312,7 @@ class Service::State {
   /// Returns this node's replica, if it has one.
   Replica* absorb(StreamId stream, const Summary& other) {
     Replica* const replica = store.find(stream);
-    if (replica == nullptr) return nullptr;
+    if (replica == nullptr || placer.is_past_unknown_recovery(*replica, other.placement)) return nullptr;
     learner.absorb(*replica, other);
     placer.learn_placement(*replica, other.placement);
     return replica;

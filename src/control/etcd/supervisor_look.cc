@@ -78,6 +78,15 @@ void EtcdSupervisor::survey() {
     }
   }
   answers_ = host_.survey(asked);
+  // A machine that has yet to join may bring a later recovery, of a history that the one in service has left
+  // behind. It counts as silent. See journal/decisions/late-machines.md.
+  if (quorum_ || last_quorum_ || std::ranges::any_of(*answers_ | std::views::values, &EtcdReport::serving)) {
+    std::erase_if(*answers_, [&](const auto& answer) {
+      const auto& [id, report] = answer;
+      const bool has_joined = nodes_.contains(id) && !(nodes_.at(id).is_new && nodes_.at(id).draining);
+      return !has_joined && !report.serving && report.newest_base > newest_base_;
+    });
+  }
   // Another cluster's disk has other addresses for the file's ids, and so may an old one. Those machines
   // count only for telling which it is.
   std::map<NodeId, Member> elsewhere = quorum_ ? std::map<NodeId, Member>() : cluster_.members();

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "control/recovery/judging.h"
 
 namespace seamgrid {
 namespace {
@@ -16,14 +17,56 @@ namespace {
       id);
 }
 
+bool has_later_recovery(const Catalog& late, const Catalog& other) {
+  return late.identity == other.identity && late.lineage.base > other.lineage.base;
+}
+
+/// Node `id` has yet to join `other`, and a rebuild would start from its copy, `late`.
+bool is_late_for(const Catalog& other, NodeId id, const Catalog& late) {
+  return has_later_recovery(late, other) && (!other.members.contains(id) || other.has_never_come(id));
+}
+
 }  // namespace
 
-void check_has_no_later_recovery(const Catalog& in_service, NodeId id, const Catalog& late) {
-  if (late.identity == in_service.identity && late.lineage.base > in_service.lineage.base) refuse(id);
+void check_none_is_left_behind(const ClusterStatus& status,
+                               const std::map<NodeId, Answer<NodeStatus>>& newcomers) {
+  std::map<NodeId, const Catalog*> copies;
+  for (const auto* nodes : {&status.nodes, &newcomers}) {
+    for (const auto& [id, node] : *nodes) {
+      if (node.reply) copies[id] = &node.reply->catalog;
+    }
+  }
+  if (catalog_is_sound(status)) {
+    for (const auto& [id, late] : copies) {
+      if (is_late_for(status.catalog, id, *late)) refuse(id);
+    }
+    return;
+  }
+  if (copies.empty()) return;
+  const auto& newest =
+      *std::ranges::max_element(copies, {}, [](const auto& copy) { return copy.second->revision; });
+  const Lineage& lineage = newest.second->lineage;
+  for (const auto& rival : copies) {
+    const Catalog& other = *rival.second;
+    // If one of its own members has gone on with the newest history, it was left behind.
+    const auto is_stranger = [&](const auto& copy) {
+      return copy.second->lineage.base != lineage.base || is_late_for(other, copy.first, *copy.second);
+    };
+    if (!std::ranges::all_of(copies, is_stranger) ||
+        !lineage.has_parted(other.revision, other.lineage.origin_of(other.revision)))
+      continue;
+    throw Error(
+        "nodes {} and {} hold two histories that can't be joined. Stop the nodes of the one that you have "
+        "left behind, "
+        "and keep their directories: `seamgrid restore DIR --as NAME` serves their streams apart. Then start "
+        "them with "
+        "empty directories, and run this again",
+        rival.first, newest.first);
+  }
 }
 
 void check_can_join(const Catalog& in_service, NodeId id, const NodeStatus& late) {
-  check_has_no_later_recovery(in_service, id, late.catalog);
+  if (has_later_recovery(late.catalog, in_service)) refuse(id);
   const auto is_missed_move = [&](const StreamRecord& stream) {
     const StreamRecord* const listed = in_service.stream(stream.id);
     return listed && listed->token == stream.token && stream.is_on(id) &&

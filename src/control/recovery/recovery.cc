@@ -105,10 +105,7 @@ RecoveryReport Recovery::examine() {
     }
     if (report.missing.empty() || Clock::now() > deadline) break;
   }
-  for (const auto& [id, node] : unknown) {
-    if (node.reply && catalog_is_sound(now))
-      check_has_no_later_recovery(now.catalog, id, node.reply->catalog);
-  }
+  check_none_is_left_behind(now, unknown);
   const auto is_member = [&](NodeId id) { return now.catalog.members.contains(id); };
   std::ranges::copy_if(gone_, std::back_inserter(report.left), is_member);
   if (!catalog_is_sound(now) || !report.left.empty() || has_forgotten_something(now) ||

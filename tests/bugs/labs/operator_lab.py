@@ -69,6 +69,8 @@ def say(*words):
 
 
 class Lab:
+    release = NEW  # Some scripts' children make one without `__init__`.
+
     def __init__(self, count, settings="", racks=None, environments=None, release=NEW):
         self.release = release
         self.moved, self.environments = {}, environments or {}
