@@ -9,4 +9,8 @@
 
 **Test.** `Splitting.PlanningMayBeGivenUpAtAnyMoment` gives up at each check in turn. Without the fix, the C library aborts with a double free.
 
+**A second look.** It takes a nested aggregate with a constant part, such as a default member. So one that is left out, as in `Outer{.later = f()}`, is hit too, and no scan of the text finds that.
+g++'s own dumps (`-fdump-tree-gimple`) show it as two armed clean-ups, of an object and of its member. A scan of those found the bug above once its fix was undone, and 33 places in the product's 651 files.
+In each, all that follows is constructors and accessors, which throw only for lack of memory, if at all. None was changed.
+
 **What remains.** Nothing stops new code from having that form.
