@@ -76,5 +76,16 @@ TEST(Histogram, QuantilesAreNeverTooLowAndAtMostOnePercentTooHigh) {
   EXPECT_EQ(Histogram().quantile(0.99), Duration::zero());
 }
 
+TEST(Histogram, IsTheSameWhetherItsDelaysRiseOrFall) {
+  Histogram rising;
+  Histogram falling;
+  for (int i = 0; i <= 3000; ++i) {
+    rising.add(std::chrono::microseconds(i * i), i % 7);
+    falling.add(std::chrono::microseconds((3000 - i) * (3000 - i)), (3000 - i) % 7);
+  }
+  EXPECT_EQ(rising.summary(0).steps, falling.summary(0).steps);
+  EXPECT_EQ(rising.summary(0).counts, falling.summary(0).counts);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -49,8 +49,8 @@ void Histogram::for_each(const auto& visit) const {
   }
   for (size_t word = 0; word < filled_.size(); ++word) {
     for (uint64_t filled = filled_[word]; filled != 0; filled &= filled - 1) {
-      const size_t bucket = 64 * word + std::countr_zero(filled);
-      visit(bucket, buckets_[bucket]);
+      const size_t place = 64 * word + std::countr_zero(filled);
+      visit(first_bucket_ + place, buckets_[place]);
     }
   }
 }
@@ -93,13 +93,22 @@ void Histogram::add_to(size_t bucket, uint64_t count) {
 }
 
 void Histogram::add_to_spread(size_t bucket, uint64_t count) {
-  if (bucket >= buckets_.size()) {
-    filled_.resize(bucket / 64 + 1);
+  if (buckets_.empty()) first_bucket_ = bucket / 64 * 64;
+  if (bucket < first_bucket_) {
+    const size_t words = first_bucket_ / 64 - bucket / 64;
+    filled_.insert(filled_.begin(), words, 0);
+    buckets_.reserve(64 * filled_.size());
+    buckets_.insert(buckets_.begin(), 64 * words, 0);
+    first_bucket_ -= 64 * words;
+  }
+  const size_t place = bucket - first_bucket_;
+  if (place >= buckets_.size()) {
+    filled_.resize(place / 64 + 1);
     buckets_.reserve(64 * filled_.size());
     buckets_.resize(64 * filled_.size());
   }
-  buckets_[bucket] += count;
-  filled_[bucket / 64] |= uint64_t{count != 0} << bucket % 64;
+  buckets_[place] += count;
+  filled_[place / 64] |= uint64_t{count != 0} << place % 64;
 }
 
 void Histogram::spread() {

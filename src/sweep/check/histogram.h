@@ -51,8 +51,9 @@ class Histogram {
   /// Most histograms are new, and soon added to a sum. So the first counts are only listed, as they come.
   /// Invariant: one of these two is empty.
   std::vector<Count> few_;
-  std::vector<uint64_t> buckets_;
-  std::vector<uint64_t> filled_;  ///< Invariant: a bit is set for each of `buckets_` that has a count.
+  std::vector<uint64_t> buckets_;  ///< From `first_bucket_` on. A job copies five for each cursor.
+  size_t first_bucket_ = 0;        ///< A multiple of 64.
+  std::vector<uint64_t> filled_;   ///< Invariant: a bit is set for each of `buckets_` that has a count.
   uint64_t count_ = 0;
   Duration max_{};
 };
