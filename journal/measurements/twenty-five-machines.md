@@ -200,3 +200,43 @@ Servers and generators took 99 cores, or 4 a machine. The second target allows 3
 2. Which thread or wait holds a striped stream that falls behind beside idle cores? Local nodes have neither the network's cost nor the hosts' late wake-ups.
 3. Does relief still trap a machine that carries others' streams, once the real cost of moves and of the network counts? Two clusters of five run both builds in turn.
 4. Do more stripes in flight carry d=51 at 0.3% on ten machines?
+
+All were Zen 5, 2 or 3 ms apart. Lags are the median and the p99, in ms. No run had a wrong or missing correction.
+
+### Relief's trap
+
+It is a fault of [relief](../decisions/relief.md), and three slowed machines bring it about on quiet hosts. *Before* is 3b6e8e3f. Each pair of figures is from the two clusters, which swapped builds between the runs.
+
+| The night, for 30 or 35 s. Three machines are slowed by 40% from 3 s on. | Before | With the fix |
+|---|---|---|
+| At 0.7 of its rates, and a fourth is slowed at 15 s | 15; 67 and 17; 72 | 15; 66 and 15; 69 |
+| The same at 1.15 | 24; 242 and 55; 436 | 29; 283 and 24; 125 |
+| At its own rates, and one of the other two is killed at 15 s | **25; 2,294, with refusals and a growing backlog,** and 36; 313 | 24; 446 and 27; 444 |
+
+In the bad run, one machine kept half of all work beside three that had room. With the fix, the p99 was back at 80 to 140 ms within 2 s of the kill.
+
+On an earlier five, with a mean steal of 0.4 to 0.6, 3b6e8e3f had 11; 26 for 30 calm seconds. With the first target's faults in 100 and 90 s, it had 23; 76 and 17; 50.
+
+### The first target, on quiet hosts
+
+The night for 300 s, with the faults as above, on both clusters at once. Each build ran once, so the hosts differ.
+
+| Build | Mean steal | Busy cores | Lag | Longest gap, ms | Streams over 50 ms, outside the faults |
+|---|---|---|---|---|---|
+| c5f07634 | 0.21 | 4.21 | 13; 48 | 575 | 91 |
+| With relief's fix | 0.06 | 3.83 | 12; 31 | 294 | 2 |
+
+Nearly all that was late came while two machines were dead, in a dozen spells of 150 to 190 ms. **A wrong guess** was a stall of a node. The probes of two survivors missed together for 250 ms each time, and the third's didn't. So the link between those two was silent, as it also was at times without load.
+
+### Striped streams beside idle cores
+
+A build that changed its bounds every 3 s showed two causes: the dealer's bound on stripes in flight, and a late machine that lost its substream though the others were full. At 0.3% and 0.8M rounds/s, one machine of five then decoded nothing, while the stream fell 10 s behind.
+These runs of 15 s are in turn. *Changed* has twice the bound, leaves substreams on late machines, and borrows no units.
+
+| Bulk noise, rounds/s and machines | 3b6e8e3f | Changed |
+|---|---|---|
+| 0.1%, 1M, 5 | 24; 66 and 21; 66 | 21; 63 and 50; 154 |
+| 0.3%, 0.6M, 5 | 75; 234 and 59; 180 | 43; 194 and 59; 247 |
+| 0.3%, 1M, 10 | 91; 190 | 85; 338 and 63; 212 |
+
+All of those kept up, on 4.7 to 6 busy cores, and **none shows a gain in lag.** Earlier, at 0.1% on other hosts, 3b6e8e3f had p99s of 163, 72 and 99. Leaving the substreams gave 78 and 71, and not borrowing too gave 60 and 39.
