@@ -51,6 +51,16 @@ def test_older_nodes_are_refused(releases_cluster: MakeReleasesCluster, commit: 
     assert json.loads(cluster.old_run("stream", "list", "--json").stdout) == []
 
 
+def test_the_first_releases_nodes_and_commands_are_refused(releases_cluster: MakeReleasesCluster) -> None:
+    cluster = releases_cluster("e471366")
+    for words in ("status",), ("user", "limit", "ada", "--new", "--streams", 1):
+        refused = cluster.run(*words, check=False)
+        assert (refused.returncode != 0, STOP_ALL in refused.stderr) == (True, True), refused
+    cluster.upgrade()
+    refused = cluster.old_run("user", "list", check=False)
+    assert (refused.returncode != 0, UPGRADE_IT in refused.stderr) == (True, True), refused
+
+
 @OLDER
 def test_a_node_that_is_upgraded_too_soon_waits_and_harms_nobody(
     releases_cluster: MakeReleasesCluster, commit: str
