@@ -17,7 +17,7 @@ namespace {
 
 class ClientAccess final : public StreamAccess {
  public:
-  explicit ClientAccess(Client& client) : client_(client) {}
+  ClientAccess(Client& client, const Bounds& bounds) : client_(client), bounds_(bounds) {}
 
   HeldStream::Open opener(Wanted wanted) override {
     // No bid keeps a thread, or those for a dead machine's streams would be made in waves.
@@ -30,9 +30,11 @@ class ClientAccess final : public StreamAccess {
     };
   }
   bool approach(const StreamRecord& stream, double load) override { return client_.approach(stream, load); }
+  Bounds stream_bounds() const override { return bounds_; }
 
  private:
   Client& client_;
+  const Bounds bounds_;
 };
 
 /// It is never destroyed, since its process ends only by being killed.
@@ -48,6 +50,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
         client_(cluster_, {.saves_when_dropped = false,
                            .as_node = self_,
                            .most_loops = std::max<size_t>(setup.cores / 2, 1)}),
+        access_(client_, setup.stream_bounds),
         ranges_({.threads = setup.cores}) {
     shared_threads_.streams.clocked.batch_load().feeders =
         setup.replicas != 0 ? std::min<size_t>(setup.replicas, setup.nodes.size()) : setup.nodes.size();
@@ -152,7 +155,7 @@ class LocalGeneratorMachine final : public GeneratorMachine {
   const JobFiles files_{data_dir_};
   const ControlClient control_{cluster_, node_identity(cluster_, self_)};
   Client client_;
-  ClientAccess access_{client_};
+  ClientAccess access_;
   SharedThreads shared_threads_;
   LeaseWorkers ranges_;
   OsThreads threads_;

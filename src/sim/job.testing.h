@@ -25,6 +25,7 @@ struct JobOptions {
   Round stripe_rounds = 0;  ///< The least, if not the usual.
   StripeBug stripe_bug = StripeBug::kNone;
   double mail_mishaps = 0;  ///< The chance that a striped stream's mail is lost, and that it comes twice.
+  std::optional<Bounds> joiners_bounds;  ///< Of a stream, if not those of the nodes.
 };
 
 /// One job, with a `JobSeat` on each node. It requires that the job ends with an undisturbed run's counts.

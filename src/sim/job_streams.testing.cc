@@ -234,6 +234,10 @@ HeldStream::Open CheckedAccess::opener(Wanted wanted) {
   };
 }
 
+Bounds CheckedAccess::stream_bounds() const {
+  return job_.options().joiners_bounds.value_or(cluster_.options.limits.stream);
+}
+
 bool CheckedAccess::approach(const StreamRecord& stream, double /*load*/) {
   Links& links = core_.links();
   for (const NodeId node : stream.replicas) links.keep(node);

@@ -14,6 +14,7 @@ class CheckedAccess final : public StreamAccess {
 
   HeldStream::Open opener(Wanted wanted) override;
   bool approach(const StreamRecord& stream, double load) override;
+  Bounds stream_bounds() const override;
 
  private:
   Job& job_;

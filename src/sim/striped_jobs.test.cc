@@ -196,6 +196,17 @@ TEST(StripedJob, GetsThroughAFullQuotaWhileOneSubstreamIsLate) {
   EXPECT_GT(row.at("refused"), 0);
 }
 
+TEST(StripedJob, CountsRoundsThatWaitedPastTheBoundAsRefused) {
+  JobOptions options = Striped::endless(6, 2);
+  options.joiners_bounds = {.undecoded_bytes = 2 << 10};  // Two of those are about 2,000 rounds.
+  Striped striped(options);
+  const Time until = striped.await_start() + 5s;
+  striped.job.loses_mail = [&](const StripeMail&) { return striped.cluster.world.now() < until; };
+  const auto row = striped.finish();
+  EXPECT_EQ(row.at("delivered"), 6000);
+  EXPECT_NEAR(row.at("refused").get<double>(), 3000, 500);
+}
+
 TEST(StripedJob, FindsEachPlantedBug) {
   for (const auto& [bug, symptom] : {std::pair{StripeBug::kLosesACorrection, "was next"},
                                      {StripeBug::kRepeatsACorrection, "was next"},

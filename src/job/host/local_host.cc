@@ -21,6 +21,7 @@ class LocalHostMachine final : public HostMachine {
         keeper_(threads_, store_.files().directory(), door, [=, catalog = control.catalog] {
           GeneratorSetup setup{cluster.name, {},    cluster.replicas, cluster.credentials,
                                self,         cores, data_dir};
+          setup.stream_bounds = cluster.limits.stream;
           const Catalog head = catalog->head();
           std::ranges::copy(head.members | std::views::values, std::back_inserter(setup.nodes));
           return setup;

@@ -22,7 +22,9 @@ struct GeneratorSetup {
   uint32_t lead_after_ms = 0;
   /// It stands in for one that can't run. It only votes, accepts leads and has their counts saved.
   bool is_witness = false;
-  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir, lead_after_ms, is_witness)
+  Bounds stream_bounds;
+  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir, lead_after_ms, is_witness,
+            stream_bounds)
 };
 
 /// It comes at each of the host's steps.

@@ -209,7 +209,7 @@ void RunShare::add_stream(const StreamRecord& stream, std::optional<Time> last_p
   std::unique_ptr<HeldStream> made;
   if (plan.is_head()) {
     made = std::make_unique<Joiner>(stream.name, plan, checkers_points_[place.point], origin, open, workers_,
-                                    send);
+                                    send, access_.stream_bounds().undecoded_bytes);
   } else if (plan.substream) {
     made =
         std::make_unique<StripeWorker>(stream.name, plan, origin, open, workers_, *budgets_.at(user), send);

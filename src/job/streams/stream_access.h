@@ -23,6 +23,8 @@ class StreamAccess {
   virtual HeldStream::Open opener(Wanted wanted) = 0;
   /// As `Client::approach`.
   virtual bool approach(const StreamRecord& stream, double load) = 0;
+  /// What a node lets one stream hold.
+  virtual Bounds stream_bounds() const = 0;
 };
 
 }  // namespace seamgrid

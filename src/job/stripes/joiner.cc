@@ -7,11 +7,12 @@
 namespace seamgrid {
 
 Joiner::Joiner(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-               Open open, RunWorkers& workers, SendStripeMessage send)
+               Open open, RunWorkers& workers, SendStripeMessage send, uint64_t undecoded_bytes)
     : HeldStream(std::move(name), std::move(plan), origin),
       checkers_point_(std::move(checkers_point)),
       timer_(&workers.prompt),
       send_(std::move(send)),
+      undecoded_bytes_(undecoded_bytes),
       bid_(name_, workers.blocking, [open = std::move(open)] { return open([] {}, [](Round) {}); }) {}
 
 void Joiner::start(Time now, const RunClock& clock) {
@@ -47,7 +48,7 @@ void Joiner::start(Time now, const RunClock& clock) {
   const std::lock_guard lock(mutex_);
   saved_ = saved_round;
   dealer_.emplace(StripeLayout{*plan_.striping, schedule_->planned_end()}, plan_.device->model.windowing(),
-                  *clock_->rounds(), plan_.device->peak_defects, resumed_at_);
+                  *clock_->rounds(), plan_.device->peak_defects, undecoded_bytes_, resumed_at_);
   speak(now);
 }
 
@@ -112,14 +113,16 @@ void Joiner::step(Time now) {
   if (now >= spoke_at_ + JobPolicy::kJoinerSpeaksEvery) speak(now);
   if (failure_.empty()) failure_ = dealer_->failure();
   sent_again_ = sent_again_before_ + dealer_->dealt_again();
+  const Round refused = dealer_->refused();
   if (is_released_) dealer_.reset();
   lock.unlock();
 
   // Findings come only of rounds that are saved.
   const Round saved = checker_->deliveries().position.round;
   const Round saved_before = std::exchange(acknowledged_, saved);
-  statistics_->note(now, {.offers = {.due = schedule_->due_by(now), .acknowledged = saved},
-                          .is_feeding = saved_before < schedule_->planned_end()});
+  statistics_->note(now,
+                    {.offers = {.due = schedule_->due_by(now), .acknowledged = saved, .refused = refused},
+                     .is_feeding = saved_before < schedule_->planned_end()});
   if (is_released_) {
     own_baton_ = spare_baton();
     stage_ = Stage::kStopped;

@@ -14,9 +14,10 @@ namespace seamgrid {
 /// the whole stream.
 class Joiner final : public HeldStream {
  public:
-  /// As for a `JobStream`, but `open` must give a consumer that waits.
+  /// As for a `JobStream`, but `open` must give a consumer that waits. `undecoded_bytes` is one stream's
+  /// bound.
   Joiner(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
-         Open open, RunWorkers& workers, SendStripeMessage send);
+         Open open, RunWorkers& workers, SendStripeMessage send, uint64_t undecoded_bytes);
 
   ~Joiner() override { timer_.stop(); }
 
@@ -48,6 +49,7 @@ class Joiner final : public HeldStream {
   const std::shared_ptr<PointCounts> checkers_point_;
   Workers timer_;
   const SendStripeMessage send_;
+  const uint64_t undecoded_bytes_;
 
   // They are made at the start.
   std::optional<BatchSchedule> schedule_;  ///< Of the whole stream.

@@ -15,6 +15,9 @@ constexpr Duration kAhead = 12ms;
 /// A machine is dealt stripes until it has so many defects that are due, within these bounds.
 constexpr double kMostDefects = 2.5e6;
 constexpr std::pair<double, double> kMostAttempts{4, 64};
+/// About what rounds take once they are encoded.
+constexpr double kBytesPerDefect = 0.75;
+constexpr double kBytesPerRound = 0.5;
 
 // A substream's delay.
 constexpr Duration kDelaySinksIn = 1s;
@@ -57,13 +60,15 @@ Duration sunk(Duration value, Duration goal, Duration time, Duration time_consta
 }  // namespace
 
 StripeDealer::StripeDealer(const StripeLayout& layout, const Windowing& windowing, const RoundClock& clock,
-                           double defects_per_round, Round from)
+                           double defects_per_round, uint64_t undecoded_bytes, Round from)
     : layout_(layout),
       windowing_(windowing),
       clock_(clock),
       most_attempts_(
           std::clamp(kMostDefects / (std::max(defects_per_round, 1.0) * double(layout.striping.width)),
                      kMostAttempts.first, kMostAttempts.second)),
+      most_waiting_(double(undecoded_bytes) * layout.striping.substreams /
+                    (kBytesPerDefect * defects_per_round + kBytesPerRound)),
       next_(from),
       next_stripe_(from < layout.end ? layout.corrector(from) : layout.stripes()),
       usual_wait_(kFirstPatience / 2),
@@ -248,6 +253,8 @@ void StripeDealer::deal_due(Time now, Orders& orders) {
     const auto best = best_worker(next_stripe_, /*must=*/false, now);
     if (!best) return;
     order(next_stripe_, best->second, now, orders);
+    if (const Round until = layout_.corrects_until(next_stripe_); clock_.due_by(now) > until + most_waiting_)
+      refused_ += until - stripes_.at(next_stripe_).missing;
     spare_deals_ = std::min(spare_deals_ + kSpareDeal, kMostSpareDeals);
     next_look_ = std::min(next_look_, stripes_.at(next_stripe_).awaited_from + patience_);
   }

@@ -19,9 +19,10 @@ class StripeDealer {
  public:
   using Orders = std::vector<std::pair<NodeId, StripeOrder>>;
 
-  /// The stream is joined up to round `from`.
+  /// The stream is joined up to round `from`. Each substream adds `undecoded_bytes` to the bound on its
+  /// backlog.
   StripeDealer(const StripeLayout& layout, const Windowing& windowing, const RoundClock& clock,
-               double defects_per_round, Round from);
+               double defects_per_round, uint64_t undecoded_bytes, Round from);
 
   /// Throws `Error` if it is malformed.
   void on_news(NodeId from, SubstreamNews news, Time now);
@@ -32,6 +33,9 @@ class StripeDealer {
   Time next_look() const { return next_look_; }
 
   uint64_t dealt_again() const { return dealt_again_; }
+  /// The rounds that it has held back while the backlog was past its bound. The nodes can't refuse those,
+  /// since it sends them far less than that.
+  Round refused() const { return refused_; }
   /// Why some substream can't go on, or "".
   const std::string& failure() const { return failure_; }
 
@@ -76,6 +80,7 @@ class StripeDealer {
   const Windowing windowing_;
   const RoundClock clock_;
   const size_t most_attempts_;  ///< Of a machine at once.
+  const Round most_waiting_;    ///< The bound on the backlog.
 
   Round next_;
   uint64_t next_stripe_;                       ///< The first that was never dealt.
@@ -92,6 +97,7 @@ class StripeDealer {
   Time next_look_ = Time::max();
   Time patient_until_;
   uint64_t dealt_again_ = 0;
+  Round refused_ = 0;
   std::string failure_;
 };
 

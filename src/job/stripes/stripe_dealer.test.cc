@@ -90,7 +90,7 @@ struct Machines {
   const Options options;
   const RoundClock clock{Time(), 1e6, {}};
   const StripeLayout layout;
-  StripeDealer dealer{layout, kWindowing, clock, 300, 0};
+  StripeDealer dealer{layout, kWindowing, clock, 300, 32 << 20, 0};
   std::mt19937_64 dice{setting("SEAMGRID_FIRST_SEED", 0)};
   std::map<NodeId, std::map<Time, Time>> stalls;  ///< Their starts, by their ends.
   std::map<NodeId, Time> free_at;
@@ -125,6 +125,13 @@ TEST(StripeDealer, KeepsUpAtThePaceOfAllMachinesAndNotTheSlowest) {
 TEST(StripeDealer, GetsPastADeathWhileItIsBehind) {
   // Nine machines do 0.9 of it, so it ends 0.55 s behind.
   EXPECT_LE(Machines({.work = 24ms, .first_dies_at = 100ms}, 5s).ms(1), 800);
+}
+
+TEST(StripeDealer, RefusesOnlyPastTheBoundOnItsBacklog) {
+  // The bound is 1.5 s of rounds. These machines do half of them, so a round waits as long as the clock had
+  // run.
+  EXPECT_EQ(Machines({.work = 48ms}, 1s).dealer.refused(), 0);
+  EXPECT_NEAR(Machines({.work = 48ms}, 5s).dealer.refused(), 3.3e6, 0.2e6);
 }
 
 TEST(StripeDealer, SendsLittleAgainWhenTheMachinesAreTooFew) {
