@@ -12,9 +12,10 @@ using namespace std::chrono_literals;
 
 /// An order has this long to reach its generator.
 constexpr Duration kAhead = 12ms;
-/// A machine is dealt stripes until it has so many defects that are due, within these bounds.
-constexpr double kMostDefects = 2.5e6;
-constexpr std::pair<double, double> kMostAttempts{4, 64};
+/// A machine is dealt stripes until it has so many defects that are due, within these bounds. They must keep
+/// its cores busy for a stripe's whole way, which takes 50 ms or more on a full machine.
+constexpr double kMostDefects = 5e6;
+constexpr std::pair<double, double> kMostAttempts{8, 64};
 /// About what rounds take once they are encoded.
 constexpr double kBytesPerDefect = 0.75;
 constexpr double kBytesPerRound = 0.5;

@@ -122,6 +122,10 @@ TEST(StripeDealer, KeepsUpAtThePaceOfAllMachinesAndNotTheSlowest) {
   EXPECT_LT(2 * machines.dealt[3], machines.dealt[0]);
 }
 
+TEST(StripeDealer, KeepsMachinesBusyThoughStripesTakeLongToBeSaved) {
+  EXPECT_LE(Machines({.count = 5, .work = 11ms, .way = 60ms}, 5s).ms(0.5), 80);
+}
+
 TEST(StripeDealer, GetsPastADeathWhileItIsBehind) {
   // Nine machines do 0.9 of it, so it ends 0.55 s behind.
   EXPECT_LE(Machines({.work = 24ms, .first_dies_at = 100ms}, 5s).ms(1), 800);
