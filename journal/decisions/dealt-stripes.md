@@ -56,6 +56,49 @@ Four segments took 6% more CPU time at 0.3%, and 10% at 0.5%. Their five windows
 
 I had expected the second copies to matter most. Keeping away from machines that stall matters more: a second copy of an 18 ms stripe comes at about 45 ms at best.
 
+## Why cores stayed idle
+
+Streams fell seconds behind with 4.8 to 5.1 of 8 cores busy. The suspects were a generator's thread, the joiner, second copies, the pool's rules for a user past their share, and too little in flight.
+Local nodes couldn't tell, having neither the cores nor the slow network. So a build timed each stripe's stages on five Zen 5 machines, 3 ms apart, and changed its settings every 3 s by the wall clock. One overloaded job then compared eight settings on the same hosts.
+
+The figures are thousands of rounds a second, each a mean of 2 to 6 single seconds. The hosts took 0.1 to 0.5 cores from each machine. The second job at 0.3% kept substreams on late machines throughout.
+
+| Setting | 0.3% | 0.3%, a second job | 0.1% | Idle cores |
+|---|---|---|---|---|
+| As it was: 5 stripes to a machine at 0.3%, and 13 at 0.1% | 575 | 581 | 1,490 | 1.4 to 1.5 |
+| Twice as many | 726 | 588 | 1,711 | 0.9 to 1.2 |
+| Four times as many | 689 | | 1,765 | 0.7 to 0.9 |
+| Twice, and fewer second copies | 639 | | 1,652 | 1.1 to 1.2 |
+| Twice, and decoding never moves | | 634 | | 1.2 |
+| Twice, no borrowing and no bulk work. In the second job, decoding never moves. | 671 | 699 | 1,713 | 0.6 to 1.1 |
+| That, and no grids | 706 | 701 | 1,688 | 0.5 to 1.1 |
+| That with grids, and four times the reading ahead | 689 | 687 | 1,616 | 0.5 to 1.3 |
+| That with the usual reading ahead, and no retries | 721 | 728 | 1,702 | 0.5 to 1.1 |
+
+There were three causes.
+
+- **Too few stripes were in flight.** On a full machine a stripe took 52 ms: 4 to be drawn, 25 to be saved, 13 more to be decoded, and most of the rest in the mail. Five at a time on five machines make 577,000 rounds a second, which is what it did.
+  The bound had been lowered to spare the dealer, [above](#what-failed). It is now twice that. The price is that under a backlog saving takes 37 ms and not 25, which other streams probably feel too.
+- **Placement emptied late machines,** even when the rest couldn't carry the stream. One that lost 2.3 cores to its host ran 0.2 cores of decoding, while the stream fell 10 s behind. That lowers the mean of busy cores, and helps nothing, since the dealer's bound is by machine.
+  A large substream now stays. Its gain by itself wasn't shown, since the hosts were quiet in the runs that had it.
+- **Substreams borrowed units** whenever two stripes overlapped. A window took 21 ms abroad and 8 at home, and all later ones wait for it. At 0.1% and a round a microsecond, 4% of the windows went. They now stay.
+
+| 0.1% at that clock, 15 s each, twice in turn | A stripe's mean time, ms | Lag: median; p99 |
+|---|---|---|
+| As it was | 24, 22 | 28; 72 and 23; 99 |
+| Substreams stay on late machines | 23, 22 | 25; 78 and 24; 71 |
+| That, without borrowing. Bulk work and moves of decoding were off too, but had hardly occurred. | 16, 16 | 19; 60 and 18; 39 |
+
+**Wrong guesses.** I expected bulk work to be the limit, and after the first job I said that borrowing didn't matter. It shows in the lag, and hardly in a backlog's pace. Second copies were about 1% of a backlog, so there was no collapse.
+The busiest thread of a node or generator ran for 0.36 of a core. What is left is the machines: the virtual network takes 1.5 cores of each, and threads wait for a core beside half of one that is idle. Retries take a few percent.
+
+## Refusals
+
+The dealer sends a machine about 4 MB at most, so no node's bound was ever reached, and an overloaded job showed a backlog but no refusal. It now counts a stripe as refused if that waited while the backlog was past its substreams' bounds together. Nothing else changes, since a job draws its rounds only when they can go.
+Sending until the nodes refuse would be closer to an unstriped stream, but would tie seconds of stripes to a machine that may then stall.
+
+Three local nodes of one unit got 2 million rounds in 4 s, about six times what they can do. Striped, 1.98 million were refused, and unstriped 1.74. Over 8 s, the nodes' memory was flat, and so was that of two generators, while the third grew from 124 to 171 MB.
+
 ## Not done
 
 - A stall of the joiner's machine still delays every round. Only placement keeps it on a steady one.
