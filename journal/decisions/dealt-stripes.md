@@ -75,22 +75,31 @@ The figures are thousands of rounds a second, each a mean of 2 to 6 single secon
 | That with grids, and four times the reading ahead | 689 | 687 | 1,616 | 0.5 to 1.3 |
 | That with the usual reading ahead, and no retries | 721 | 728 | 1,702 | 0.5 to 1.1 |
 
-There were three causes.
+**Too few stripes were in flight.** On a full machine a stripe took 52 ms: 4 to be drawn, 25 to be saved, 13 more to be decoded, and most of the rest in the mail. Five at a time on five machines make 577,000 rounds a second, which is what it did.
+The bound had been lowered to spare the dealer, [above](#what-failed). It is now twice that. By itself that gave 26%, 1% and 15% in the three jobs. All rows with it gave about 20%, 16% and 13% in the mean.
+The price is that under a backlog saving takes 37 ms and not 25, which other streams probably feel too.
 
-- **Too few stripes were in flight.** On a full machine a stripe took 52 ms: 4 to be drawn, 25 to be saved, 13 more to be decoded, and most of the rest in the mail. Five at a time on five machines make 577,000 rounds a second, which is what it did.
-  The bound had been lowered to spare the dealer, [above](#what-failed). It is now twice that. The price is that under a backlog saving takes 37 ms and not 25, which other streams probably feel too.
-- **Placement emptied late machines,** even when the rest couldn't carry the stream. One that lost 2.3 cores to its host ran 0.2 cores of decoding, while the stream fell 10 s behind. That lowers the mean of busy cores, and helps nothing, since the dealer's bound is by machine.
-  A large substream now stays. Its gain by itself wasn't shown, since the hosts were quiet in the runs that had it.
-- **Substreams borrowed units** whenever two stripes overlapped. A window took 21 ms abroad and 8 at home, and all later ones wait for it. At 0.1% and a round a microsecond, 4% of the windows went. They now stay.
+**The rest is mostly the machines.** The mean of busy cores counts those whose hosts take 2 or 3, and the others have 6 to 7 busy. The virtual network takes 1.5 of them, and threads wait for a core beside half of one that is idle.
+So five such machines can do about 0.7 million rounds a second at 0.3%, and 1.7 million at 0.1%. The sizes of `sweep --check` load them to 60% of that, and ten machines at 0.3% to over 70%.
 
-| 0.1% at that clock, 15 s each, twice in turn | A stripe's mean time, ms | Lag: median; p99 |
-|---|---|---|
-| As it was | 24, 22 | 28; 72 and 23; 99 |
-| Substreams stay on late machines | 23, 22 | 25; 78 and 24; 71 |
-| That, without borrowing. Bulk work and moves of decoding were off too, but had hardly occurred. | 16, 16 | 19; 60 and 18; 39 |
+**Wrong guesses.** I expected bulk work to be the limit. Nor was it one thread, since the busiest of a node or generator ran for 0.36 of a core. Second copies were about 1% of a backlog, so there was no collapse.
 
-**Wrong guesses.** I expected bulk work to be the limit, and after the first job I said that borrowing didn't matter. It shows in the lag, and hardly in a backlog's pace. Second copies were about 1% of a backlog, so there was no collapse.
-The busiest thread of a node or generator ran for 0.36 of a core. What is left is the machines: the virtual network takes 1.5 cores of each, and threads wait for a core beside half of one that is idle. Retries take a few percent.
+### Two changes that showed no gain
+
+- **Keeping a substream on a late machine.** Placement empties one even when the rest can't carry the stream. One that lost 2.3 cores to its host ran 0.2 cores of decoding, while the stream fell 10 s behind.
+- **Borrowing no units for a substream.** A window took 21 ms abroad and 8 at home, and all later ones wait for it. At 0.1% and a round a microsecond, 4% of the windows went.
+
+These are runs of 15 s, in turn, as the lag's median and p99 in ms. All kept up.
+
+| Machines, noise and rounds a second | As it was | Substreams stay | That, with no borrowing, bulk work or moves of decoding | Both changes, and twice the stripes |
+|---|---|---|---|---|
+| 5, 0.1%, 1M | 28, 72; 23, 99 | 25, 78; 24, 71 | 19, 60; 18, 39 | |
+| 5 others, 0.1%, 1M | 24, 66; 21, 66 | | | 21, 63; and 50, 154 while the hosts took twice as much |
+| 5, 0.3%, 0.6M | 75, 234; 59, 180 | | | 43, 194; 59, 247 |
+| 10, 0.3%, 1M | 91, 190 | | | 85, 338; 63, 212 |
+
+The first row promised a gain, and the others didn't repeat it. So both changes are only in `experiments/substreams-stay.patch`, and **the lag is no better than it was.** Nobody has measured whether keeping the substream raises a backlog's pace beside a bad host.
+The last column also sent more stripes again: 9% against 5 or 6% at 0.6M, where no substream had moved. So a second copy needs the same room as before. That rule was tried only in the model. `experiments/stripe-stages.patch` has the trace.
 
 ## Refusals
 

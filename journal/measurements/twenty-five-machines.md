@@ -182,7 +182,7 @@ Endless streams with the substreams that they chose. *Behind* means that the bac
 | 51, 0.1% | 1M | 10 | 12 | 16; 46 |
 
 None of the three points holds on its own number of these machines. At 0.3%, five machines kept up with 0.4M and not 0.55M, and twenty with 1.5M: about three times as much. But five held 0.3M, and twenty didn't hold 0.6M, so the rate that holds isn't shown to triple.
-The streams that fell behind had only 4.8 to 5.1 of 8 cores busy, beside one stolen. Why the rest stayed idle wasn't traced.
+The streams that fell behind had only 4.8 to 5.1 of 8 cores busy, beside one stolen. [A later trace](../decisions/dealt-stripes.md#why-cores-stayed-idle) found too few stripes in flight.
 
 ### 25 machines
 

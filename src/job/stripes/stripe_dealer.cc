@@ -169,12 +169,14 @@ std::optional<SegmentFindings> StripeDealer::take_next() {
 auto StripeDealer::best_worker(uint64_t stripe, bool must, Time now) const
     -> std::optional<std::pair<Duration, WorkerId>> {
   const Time starts_at = std::max(now, clock_.due(layout_.striping.begin(stripe)));
+  // Second copies would only lengthen a backlog.
+  const size_t room = stripe < next_stripe_ ? most_attempts_ / 2 : most_attempts_;
   std::optional<std::pair<Duration, WorkerId>> best;
   for (const auto& [id, worker] : workers_) {
     const std::vector<Attempt>& attempts = attempts_.at(id.first);
     const size_t due =
         std::ranges::count_if(attempts, [&](const Attempt& each) { return each.ready_at <= now; });
-    if (now > worker.heard_at + kLongestSilence || (due >= most_attempts_ && !must)) continue;
+    if (now > worker.heard_at + kLongestSilence || (due >= room && !must)) continue;
     Duration delay =
         worker.timed_at ? sunk(worker.delay, usual_wait_, now - *worker.timed_at, kForgottenIn) : usual_wait_;
     delay = std::max(delay, now - worker.heard_at - kUsualSilence);
