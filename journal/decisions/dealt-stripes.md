@@ -99,7 +99,7 @@ These are runs of 15 s, in turn, as the lag's median and p99 in ms. All kept up.
 | 10, 0.3%, 1M | 91, 190 | | | 85, 338; 63, 212 |
 
 The first row promised a gain, and the others didn't repeat it. So both changes are only in `experiments/substreams-stay.patch`, and **the lag is no better than it was.** Nobody has measured whether keeping the substream raises a backlog's pace beside a bad host.
-The last column also sent more stripes again: 9% against 5 or 6% at 0.6M, where no substream had moved. So a second copy needs the same room as before. That rule was tried only in the model. `experiments/stripe-stages.patch` has the trace.
+The last column also sent more stripes again: 9% against 5 or 6% at 0.6M, where no substream had moved. So a second copy needs the same room as before. That rule was tried only in the model, where it took one overload's copies from 2.7% back to 1.4%. `experiments/stripe-stages.patch` has the trace.
 
 ## Refusals
 
