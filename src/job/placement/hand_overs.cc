@@ -139,7 +139,13 @@ void HandOvers::make_offers(Time now) {
   const auto seeks_calm = [&](const KnownStream& stream) {
     return stream.is_fragile && (crew_.health() == Health::kLate || crew_.gauge().is_unsteady());
   };
+  // One whose streams are late evens out at once. A few at a time would take tens of seconds.
+  const double urgent = crew_.gauge().own().streams > Policy::kKeepingUp
+                            ? crew_.even_share(own, now) * (1 + Policy::kSlack)
+                            : HUGE_VAL;
+  const auto hurries = [&](const KnownStream& stream) { return own - stream.work / 2 > urgent; };
   const auto may_go = [&](const KnownStream& stream) {
+    if (hurries(stream)) return true;
     const Duration rest = stream.is_fragile && stream.has_moved ? Policy::kFragileRests : Policy::kSettle;
     return is_due && (seeks_calm(stream) || (is_uneven && outgoing_.empty())) &&
            now >= stream.moved_at + rest;
@@ -177,7 +183,7 @@ void HandOvers::make_offers(Time now) {
     // Other streams then come back in its place.
     const double most_load = most_load_elsewhere(own) * (seeks_calm(*stream) ? 2 : 1);
     if (!must_go(*stream) && (is_risky || load_there >= most_load)) continue;
-    const bool is_paced = !must_go(*stream) && !seeks_calm(*stream);
+    const bool is_paced = !must_go(*stream) && !seeks_calm(*stream) && !hurries(*stream);
     // Or it would take the turns of those that are fuller, and then be given their streams.
     if (is_paced && crew_.peers().is_mate(successor) && own <= crew_.even_share(own, now)) continue;
     const double most_work = most_load * crew_.peers().present(successor, now)->capacity;

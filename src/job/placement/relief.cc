@@ -13,6 +13,7 @@ void Relief::step(Duration gap, double busy, double work, Time now) {
   for (const auto& [node, vitals] : peers_.present_mates(now)) busy += vitals->busy;
   cell_busy_ = std::lerp(busy, cell_busy_, Policy::fading(gap, Policy::kLatenessMemory));
   plead(gap, /*is_empty=*/work == 0, now);
+  give_way(gap, work, now);
   const double needed = share_needed(work, now);
   const double share = plea_ == 0 ? 1 : std::max(share_left(now), needed);
   // Each change moves streams. An old plea may be met only now, and is then no reason for that.
@@ -32,6 +33,7 @@ void Relief::plead(Duration gap, bool is_empty, Time now) {
     if (now < late_since_ + 2 * Policy::kBeat && !(is_empty && gauge_.is_crowded())) return;
     probation_ = Policy::next_probation(probation_, probation_ + (now - freed_at_));
     plea_ = Policy::kBusy;
+    most_busy_ = Policy::kFullest;
   }
   if (is_late_) {
     const double excess = std::max(0.0, gauge_.own().worst() - gauge_.usual()->streams);
@@ -47,6 +49,30 @@ void Relief::plead(Duration gap, bool is_empty, Time now) {
     plea_ = 0;
     freed_at_ = now;
   }
+}
+
+void Relief::give_way(Duration gap, double work, Time now) {
+  const auto mates = peers_.present_mates(now);
+  double cell_work = work;
+  for (const auto& [node, vitals] : mates) cell_work += vitals->work;
+  double latest = 0;
+  for (const auto& [node, vitals] : mates) {
+    // By its part of the work, since a machine that falls behind leaves its own units idle.
+    const bool is_busy = cell_busy_ * vitals->work >= Policy::kBusy * cell_work;
+    if (is_busy && vitals->work > work && !vitals->is_relieved)
+      latest = std::max(latest, vitals->lateness.streams);
+  }
+  const Lateness& usual = *gauge_.usual();
+  const double excess =
+      latest - std::max({Policy::kKeepingUp, gauge_.own().worst(), usual.machine, usual.disk});
+  if (share_ == 1 || excess <= 0) {
+    most_busy_ = std::lerp(Policy::kFullest, most_busy_, Policy::fading(gap, Policy::kOverloadMemory));
+    return;
+  }
+  const double fall = Policy::kYieldPerSecond * excess * to_seconds(gap);
+  most_busy_ = std::max(Policy::kBusy, std::min(most_busy_, plea_) - fall);
+  // That mate's own plea then comes before this one.
+  if (!gauge_.stalls()) plea_ = std::min(plea_, most_busy_);
 }
 
 double Relief::share_needed(double work, Time now) {
@@ -101,7 +127,7 @@ double Relief::share_left(Time now) const {
   if (working < fewest) return share_;
   // The weakest pleas beyond those that can be met are takers too.
   for (; takers < fewest; ++takers) --alike;
-  const double level = takers >= majority ? plea_ : std::min(plea_, Policy::kFull);
+  const double level = std::min({plea_, most_busy_, takers >= majority ? Policy::kFullest : Policy::kFull});
   return std::clamp((cell_busy_ / level - double(takers)) / double(alike), 0.0, 1.0);
 }
 

@@ -122,6 +122,8 @@ struct TakeoverPolicy {
   /// A machine that is only full stays below it.
   static constexpr Bound kStalling{2, 0.3};
   static constexpr double kFullest = 0.7;
+  /// The level falls by so much for each unit by which a mate that has taken work is later than the giver.
+  static constexpr double kYieldPerSecond = 0.5;
   /// So many machines always keep their whole shares.
   static constexpr size_t kFewest = 2;
   /// A late machine's share changes by no less than this.
