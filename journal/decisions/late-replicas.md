@@ -41,6 +41,21 @@ With the pings of its other link held for 20 ms, that test stalled in six runs o
 
 Now nothing excuses a node that has been late, though talking, for 6 s. The trial still decides whether a relay is quicker. The stories of `LateMachine` relay nothing, as before, and the test runs beside others again.
 
+### A relay on the same machine
+
+In a night on five quiet machines with two dead, the link between two survivors failed a dozen times for about 250 ms, by the probes. Each time, most streams were up to 190 ms late.
+
+**Wrong guess: that no relay is tried for a silent link.** A node counts as lively for 400 ms, so one was. But a generator chose among all prompt nodes, its own included, whose packets take the same wire.
+Half of its streams then waited, and all did if the one trial went that way. It now takes its own node only if there is no other.
+
+| Simulator: the link is cut for 250 ms, and TCP resends after 600. Five cuts, 4 s apart. | Worst lag before, ms | Now |
+|---|---|---|
+| Machines 3 to 4 ms apart | 601 to 611 | 71 to 100 |
+| 3 to 8 ms apart | 598 to 634 | 106 to 135 |
+
+What is left is the suspicion, twice the trial, and the replica's word of what it lacks. A second cut within 3 s of a silence of over 400 ms is put down to a backlog, and costs 600 ms as before.
+The gain wasn't measured on real machines. All relayed bytes now pass through another machine, where half did.
+
 ### Copies of rounds that were on their way
 
 Without relays, a stall of 1 s still made replicas copy up to a tenth of the needed bytes, over the links that had the backlog. Three seeds, and each row adds a change:

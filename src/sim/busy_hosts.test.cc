@@ -120,6 +120,13 @@ TEST_F(VirtualMachines, APowerLossDelaysOnlyTheStreamsThatItGenerated) {
   EXPECT_LE(late.worst_lag, 600ms);
 }
 
+TEST_F(VirtualMachines, TwoOfThreeSurvivorsGoRoundTheirSilentLink) {
+  for (const NodeId node : {1, 4}) cluster.server(node).lose_power();
+  cluster.world.run_for(5s);
+  cluster.hold(250ms, half_cut(cluster, 2, {3}));
+  EXPECT_LE(late_in(1s).worst_lag, 150ms);
+}
+
 TEST_F(VirtualMachines, ThatAreHalfAsFastGetFewerStreams) {
   for (const NodeId node : {0, 1}) cluster.server(node).slowness = 2;
   EXPECT_LE(late_in(20s).mean_share, 0.01);

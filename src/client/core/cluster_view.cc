@@ -141,6 +141,8 @@ std::optional<NodeId> ClusterView::relay_for(NodeId replica, StreamId stream,
   if (placement.has_quorum(is_quick)) return std::nullopt;
   std::vector<NodeId> quick = placement.members();
   std::erase_if(quick, std::not_fn(is_quick));
+  // Its own node would send by the same wire.
+  if (own_ && quick.size() > 1) std::erase(quick, *own_);
   if (quick.empty()) return std::nullopt;
   constexpr uint64_t kScramble = 0x9E3779B97F4A7C15;  // Most ids are multiples of a power of two.
   return quick[(stream * kScramble >> 32) % quick.size()];
