@@ -120,10 +120,12 @@ void JobGenerator::on_counts(RunTag tag, const ProgressNews& news) {
   starts_.on_least_age(tag, run.counts.led_seconds.value_or(0));
 }
 
-GeneratorReport JobGenerator::report(const Visit& visit) const {
+GeneratorReport JobGenerator::report(const Visit& visit) {
+  // The machine's count includes a range until that ends. The lead would take each fall for a restart.
+  cpu_seconds_ = std::max(cpu_seconds_, machine_.cpu_seconds());
   GeneratorReport all{.load = load_,
                       .unread_room = host_.unread_room,
-                      .cpu_seconds = machine_.cpu_seconds(),
+                      .cpu_seconds = cpu_seconds_,
                       .is_slow = taker_.is_slow(),
                       .is_witness = is_witness_,
                       .split_method = kSplitMethod};

@@ -51,7 +51,7 @@ class JobGenerator {
   void on_host_news(HostNews& news);
   void follow_runs();
   void on_counts(RunTag run, const ProgressNews& news);
-  GeneratorReport report(const Visit& visit) const;
+  GeneratorReport report(const Visit& visit);
   RunReport report(RunTag tag, const Run& run) const;
 
   void tick();
@@ -78,9 +78,10 @@ class JobGenerator {
 
   // As its node has last told them.
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
-  HostNews host_;       ///< Without its catalog.
-  NodeLoad load_;       ///< Its users' cores include the generator's for their streams.
-  uint64_t loads_ = 0;  ///< How many have come.
+  HostNews host_;           ///< Without its catalog.
+  NodeLoad load_;           ///< Its users' cores include the generator's for their streams.
+  uint64_t loads_ = 0;      ///< How many have come.
+  double cpu_seconds_ = 0;  ///< The most that it has reported.
   Time heard_node_at_;
   Time followed_at_ = Time::min();
   Time pulsed_at_;

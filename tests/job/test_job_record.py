@@ -11,9 +11,9 @@ import seamgrid
 from cluster.test_status_page import fetch, page_url
 from cluster.test_users import add_user
 from disks.test_catalog_disks import MakeCluster
-from harness import Cluster, wait_until
+from harness import Cluster, children, wait_until
 from job.test_job_faults import FOR_EVER
-from jobs import Job
+from jobs import Job, cpu_seconds
 from sweeping import SMALL, Sweep
 
 KEYS = ("core_seconds", "lag_p99_ms", "reason")
@@ -51,6 +51,14 @@ def test_the_record_agrees_with_the_reports_and_outlasts_the_nodes(
         sum(job["core_seconds"] for job in before.values()), abs=0.02
     )
     assert status["job_counts"]["done"] == 2
+
+
+def test_a_counted_job_is_charged_for_its_shots_only_once(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    node = cluster.node(0)["pid"]
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "distance": 7}, seconds=3600))
+    wait_until(lambda: job.show()["core_seconds"] > 12, timeout_s=300)
+    assert job.show()["core_seconds"] < 1.1 * sum(map(cpu_seconds, [node, *children(node)]))
 
 
 def test_a_queued_job_and_a_failed_one_say_why(make_cluster: MakeCluster, tmp_path: Path) -> None:

@@ -177,7 +177,12 @@ std::string jobs_html(const Json& jobs) {
       return row.at(column.key).is_null() || row.at(column.key) == "";
     });
   });
-  std::string html = table_html("Jobs", rows, columns);
+  return table_html("Jobs", rows, columns);
+}
+
+/// They come after the machines, which many of them would push out of view.
+std::string charts_html(const Json& jobs) {
+  std::string html;
   for (const Json& job : jobs) html += error_rate_chart(job);
   return html;
 }
@@ -199,6 +204,7 @@ std::string status_page(const Json& status) {
   const bool is_large = notable.size() < nodes.size();
   return std::string(kHead) + summary_html(status) + jobs_html(status.at("jobs")) +
          machines_html(is_large ? "Voters, and machines that need attention" : "Machines", notable) +
+         charts_html(status.at("jobs")) +
          table_html("Users", status.at("users"),
                     {{"name", "User", Style::kText},
                      {"revoked", "Revoked", Style::kFlag},

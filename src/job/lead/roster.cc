@@ -41,7 +41,9 @@ bool Roster::has_rival_minority() const {
 Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
   SG_CHECK(members_.contains(node));
   const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
-  const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
+  // A new generator may have no load from its node yet. The next report would then add the node's whole life.
+  const CpuGain before =
+      total.server == 0 ? total : std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
   on_linked(node);
   if (accepted) present_[node].accepted_at = now;
   if (present_.contains(node)) present_.at(node).report = std::move(report);

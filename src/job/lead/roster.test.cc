@@ -18,5 +18,18 @@ TEST(Roster, OneGeneratorsTroubleBesideTwoWitnessesFailsNoStream) {
   EXPECT_THAT(roster.hopeless_streams(7), testing::SizeIs(1));
 }
 
+TEST(Roster, ANewGeneratorAddsNoneOfItsNodesPastCpuTime) {
+  Roster roster;
+  roster.follow(std::make_shared<JobCatalog>(JobCatalog{.members = {{0, {0}}}}), {}, {}, {});
+  const auto gain = [&](double of_node) {
+    return roster.on_report(0, {.load = {.cpu_seconds = of_node}}, true, {}).server;
+  };
+  EXPECT_EQ(gain(0), 0);
+  EXPECT_EQ(gain(5000), 0);
+  EXPECT_EQ(gain(5001), 1);
+  EXPECT_EQ(gain(0), 0);
+  EXPECT_EQ(gain(5003), 2);
+}
+
 }  // namespace
 }  // namespace seamgrid
