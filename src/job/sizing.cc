@@ -14,10 +14,12 @@ namespace {
 // CPU time of the nodes and generators together. journal/measurements/sizing.md has the runs.
 constexpr double kSecondsPerDefect = 110e-9;
 constexpr double kSecondsPerRound = 200e-9;
-// These three are for each replica.
+// These four are for each replica.
 constexpr double kSecondsPerBatch = 20e-6;
 constexpr double kCoresPerStream = 100e-6;
-/// From `kBatchesWhileAwake` a second on, its threads wake at every turn.
+/// Its node, generator and etcd take this however slow the clocks are.
+constexpr double kCoresAtRest = 0.12;
+/// More again. From `kBatchesWhileAwake` a second on, its threads wake at every turn.
 constexpr double kCoresWhileAwake = 0.33;
 constexpr double kBatchesWhileAwake = 500;
 
@@ -55,7 +57,9 @@ Needs needs_of(const std::vector<PreparedEntry>& logged, size_t replicas, double
     needs.of_one_stream = std::max(
         needs.of_one_stream, static_cast<size_t>(std::ceil(std::min<double>(machines, kMostSubstreams))));
   }
-  needs.cores += double(replicas) * kCoresWhileAwake * std::min(batches / kBatchesWhileAwake, 1.0);
+  if (batches != 0)
+    needs.cores +=
+        double(replicas) * (kCoresAtRest + kCoresWhileAwake * std::min(batches / kBatchesWhileAwake, 1.0));
   return needs;
 }
 

@@ -4,6 +4,8 @@ import re
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster.test_ownership import NOBODY, get, needs_root
 from cluster.test_status_page import fetch, page_url
 from disks.test_catalog_disks import MakeCluster
@@ -38,16 +40,17 @@ def test_a_job_that_is_behind_has_time_left_and_a_backlog_everywhere(
     wait_until(lambda: re.search(metric, fetch(page_url(cluster) + "metrics"), re.M))
 
 
+@pytest.mark.parametrize(("count", "rate", "taken"), [(1, 20, 0.4), (20, 1000, 1.2)])
 def test_a_jobs_cores_include_the_wake_ups_that_the_queue_leaves_out(
-    make_cluster: MakeCluster, tmp_path: Path
+    make_cluster: MakeCluster, tmp_path: Path, count: int, rate: int, taken: float
 ) -> None:
-    # These streams take about a third of a core on each node, nearly all of it to wake its threads.
-    slow = {**SMALL, "count": 20, "rate": 1000, "max_shots": 20}
+    """`taken` is what three nodes take for such slow streams (journal/measurements/sizing.md)."""
+    slow = {**SMALL, "count": count, "rate": rate, "max_shots": count}
     job = Job(make_cluster(3, "--units", 1), Sweep(tmp_path, slow))
     job.finish()
     shown = job.show()
-    assert shown["cores_wanted"] < 0.3
-    assert 0.8 < shown["cores"] < 1.5
+    assert shown["cores_wanted"] < taken / 4
+    assert taken / 1.5 < shown["cores"] < 1.5 * taken
 
 
 def test_job_show_agrees_with_the_report(make_cluster: MakeCluster, tmp_path: Path) -> None:
