@@ -1,6 +1,6 @@
 # Every count of the runs on other circuits
 
-[The manual](../../docs/accuracy.md) shows one circuit of each kind, and every one on which the default rule is behind. These are the whole runs.
+[The manual](../../docs/accuracy.md) shows one circuit of each kind, and every one on which the default rule is behind. These are the whole runs. The first table's rows with erasure are from before [version 8](#version-8-and-matching).
 
 ## Other circuits
 
@@ -61,3 +61,38 @@ Other people's circuits, by `bench/accuracy.py --files`. Those of Shalby, Wang, 
 | Shalby et al., GT 7x14 | 170,000 | 1,691 | 1,240 | 1,690 | 0.73 |
 | Lattice surgery CNOT, X basis, d=5, 0.1% | 170,000 | 770 | 669 | 837 | 0.80 |
 | Lattice surgery CNOT, Z basis, d=5, 0.1% | 170,000 | 700 | 641 | 809 | 0.79 |
+
+Release 0.3.0's `ensemble` ran fewer shots of 16 more of that script's circuits. It beat `accurate` on all but "one basis first", where it made 236 errors against 225.
+
+## Version 8 and `matching`
+
+Single runs on fresh shots. Speeds are by CPU time, on a busy EPYC.
+
+**Did any circuit get worse?** `seamgrid predict` of c5f07634 and of 3b6e8e3f decoded the same shots under `plain`, `correlated`, `accurate` and `ensemble`.
+Every prediction was the same on the seven circuits below, and on the 23 of `bench/accuracy.py` that have no erasure. Those 23 had a twentieth of their usual shots, and `ensemble` had a fifth of each circuit's.
+`plain` is the same with erasure too. The other rules' errors, before and after:
+
+| Circuit | Shots | `correlated` | `accurate` | `ensemble` |
+|---|---|---|---|---|
+| 2.5% erasure alone, d=5 | 300,000 | 513, 516 | 513, 516 | 506, 516 |
+| 1.5% erasure, d=7, 0.1% | 200,000 | 175, 113 | 178, 112 | 122, 98 |
+| 0.8% erasure, d=7, 0.05% | 2,000,000 | 46, 24 | 46, 27 | 31, 24 |
+
+**`matching`** on other people's circuits, and across a 10% seam with shots of 2d rounds:
+
+| Circuit | Shots | `matching` | Correlated PyMatching | Times its speed |
+|---|---|---|---|---|
+| Shalby et al., direct 9x18 | 300,000 | 438 | 566 | 4.9 |
+| Shalby et al., GT 7x14 | 100,000 | 937 | 1,017 | 4.9 |
+| PyMatching's toric code | 300,000 | 1,790 | 1,795 | 4.4 |
+| PyMatching's negative weights † | 300,000 | 29,785 | 29,785 | 0.6 |
+| PyMatching's d=13 with chances above ½ † | 20,000 | 182 | 881 | 1.5 |
+| Lattice surgery CNOT, d=5, 0.1% | 300,000 | 1,263 | 1,394 | 3.7 |
+| Three CNOTs, d=3, 0.05% | 300,000 | 2,218 | 3,317 | 2.6 |
+| Seam, d=15, 0.1% | 8,000 | 201 | 236 | 17 |
+| Seam, d=15, 0.3% | 3,000 | 230 | 238 | 37 |
+| Seam, d=15, 0.5% | 1,500 | 251 | 275 | 19 |
+| Seam, d=25, 0.3% | 8,000 | 204 | 250 | 19 |
+| Seam, d=25, 0.5% | 2,000 | 257 | 250 | 45 |
+
+On the first seven it makes 0.71 of the errors at 2.6 times the speed, as geometric means, so it misses the aim of five times there. Without the two marked †, that is 0.85 at 4.0 times.

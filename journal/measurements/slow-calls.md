@@ -37,6 +37,45 @@ All others took under 2 s.
 
 **The night's start misses its goal** of 2 s for `submit` and 5 s to the clocks: on 25 machines it was 5 to 7 s, and 5 to 6 s more. The bytes are the floor, since 485 MB take 3.9 s on a gigabit link.
 `zstd -1` shrank the largest cached model 3.4 times, in 0.1 s. Sending that form, or keeping models on the nodes from one job to the next, would lower the floor. Neither was built.
+On five busy virtual machines it was 13.3 s, and 13.5 s more. [An idle machine](#on-an-idle-machine) shows the phases.
 
 **The night's first models** take 365 CPU s, so about 45 s on eight cores. At d=51, 91% is Stim and its Python, and 9% our compiler. Stim runs twice, since [decomposing can change an error](../../docs/noise.md#what-is-drawn), and that check is worth its time.
 So this is near the floor for anything that asks Stim about the whole circuit. Only deriving large models from small ones would be much quicker.
+
+## On an idle machine
+
+Wall seconds on 32 idle cores of an EPYC, in three runs. No code was changed for these.
+
+| Call | Seconds |
+|---|---|
+| `analyze --json`, 108 points | 0.52 to 0.73 |
+| `job.stats()`, 108 points with saved failures | 0.07 to 0.08 |
+| `--check` of those points | 0.23 to 0.27 |
+| `--check` of the night, cached | 0.40 to 0.52 |
+| `num_edges`, d=15 and 45 rounds, in CPU seconds | 1.29 to 1.79 |
+
+The night was submitted to five new local nodes with TLS, which share one disk (`bench/job_start.py --tls`). The phases are from the files' times.
+
+| Phase | Seconds | Work |
+|---|---|---|
+| `submit` reads and checks 90 models | 0.5 | |
+| It saves them on three nodes | 3.2 to 4.2 | Six pieces at a time, each through a node and on to two more |
+| Each node fetches the two fifths that it lacks | 1.0 to 1.5 | |
+| Each generator hashes and checks all | 0.6 to 1.5 | Four threads |
+| Each node builds the kernel's tables, and the streams open | 1.6 to 2.4 | Four threads |
+| The clocks' head start | 1.0 | |
+
+Of a node's 15 CPU s, on a busy machine, a fifth was new pages, a fifth the kernel's stencils, an eighth SHA-256 (about five passes), and an eighth TLS. So no one step is the cause: each is in proportion to the bytes, of which nine tenths are the decoders' models.
+
+Three changes were tried, each alone, in turn with the usual code:
+
+| Change | `submit` | Until the clocks start |
+|---|---|---|
+| None | 4.7, 3.7, 3.7 | 6.4, 4.5, 4.2 |
+| No process hashes the same bytes twice | 3.7, 3.9, 3.6 | 4.4, 5.3, 4.1 |
+| Eight threads load, in generators and nodes | 3.7, 4.2, 4.0 | 4.0, 5.1, 4.4 |
+| Twelve pieces at a time | 3.1, 3.1, 3.3 | 4.4, 4.2, 5.6 |
+
+None was kept. The last gains half a second here, and can gain nothing on a gigabit link. Hoisting the stencils' inner loop gave the same tables, and no gain that a busy machine could show.
+Asking a node for a model by its hash would help only while another job has it, since a run's end deletes its models. It would also let a user claim another's model by its name.
+So `submit` in 2 s needs smaller models, or nodes that keep each user's models between jobs.
