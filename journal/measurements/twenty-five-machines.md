@@ -240,3 +240,12 @@ These runs of 15 s are in turn. *Changed* has twice the bound, leaves substreams
 | 0.3%, 1M, 10 | 91; 190 | 85; 338 and 63; 212 |
 
 All of those kept up, on 4.7 to 6 busy cores, and **none shows a gain in lag.** Earlier, at 0.1% on other hosts, 3b6e8e3f had p99s of 163, 72 and 99. Leaving the substreams gave 78 and 71, and not borrowing too gave 60 and 39.
+
+## Questions for the finished code
+
+1. Does the first target hold in three runs of three, now that relief gives work back, and a relay goes round a silent link?
+2. After a power loss on all five machines, is every acknowledged batch on a majority of the disks? Only these machines drop unsynced writes.
+3. What does a cell cost, and what is the highest load that holds on five machines and on 25, beside c5f07634?
+4. Do 25 machines hold through a rack's loss, and do the striped stream's three points?
+
+25 machines answer the fourth. Before that, they run the others as five clusters at once.
