@@ -249,3 +249,75 @@ All of those kept up, on 4.7 to 6 busy cores, and **none shows a gain in lag.** 
 4. Do 25 machines hold through a rack's loss, and do the striped stream's three points?
 
 25 machines answer the fourth. Before that, they run the others as five clusters at once.
+
+All ran 4eeac33d, on Zen 5 machines 3 ms apart, with fresh seeds. Mean steal was 0.04 to 0.7 cores, far less than in the Zen 4 runs above, so **the hosts explain part of every gain over those.** No run had a wrong or missing correction. [The fault check](fault-check.md) has the power losses.
+
+### The night, on the finished code
+
+Three clusters at once, for 300 s. One machine was slowed from about 35 to 95 s. Two lost power at about 120 and 160 s, and returned at 222.
+
+| Mean steal | Busy cores | Lag | Longest gap, ms | Streams over 50 ms | The worst stream's late rounds | Seconds without a majority, by the probes |
+|---|---|---|---|---|---|---|
+| 0.05 | 4.25 | 12; 29 | 282 | **0** | 0.56% | 3, not left out |
+| 0.30 | 3.76 | 13; 31 | 256 | 1 | 1.45% | 0 |
+| 0.37 | 3.83 | 13; 30 | 259 | 1 | 1.55% | 0 |
+
+**One run of three holds.** Each miss is a slow d=51 stream with about one window a second, of which four or five were late in the whole run, so that three would have passed. Its windows are among the largest, and take the longest to decode.
+
+### The cell
+
+One cluster ran it for 20 s at a time, in this order.
+
+| Build | Busy cores | Units; generator; node | Lag | Streams over 50 ms | Mean steal |
+|---|---|---|---|---|---|
+| c5f07634 | 5.49 | 2.15; 1.05; 0.94 | 18; 70 | 373 | 0.45 |
+| New | 4.91 | 1.87; 0.97; 0.89 | 14; 31 | 1 | 0.15 |
+| c5f07634 | 5.39 | 2.10; 1.05; 0.97 | 15; 34 | 3 | 0.19 |
+| New | 4.95 | 1.86; 0.99; 0.92 | 13; 29 | 4 | 0.06 |
+| c5f07634 | 5.62 | 2.22; 1.13; 0.98 | 27; 94 | 482 | 0.53 |
+| New | 5.28 | 2.10; 1.07; 0.93 | 28; 67 | 499 | 0.67 |
+
+All CPU is 0.89, 0.92 and 0.94 of c5f07634's, against a target of 0.75. Units take two fifths of it, and the virtual network a fifth.
+
+Four clusters then ran it for 60 s at other rates. Each entry is the p99, and the streams over 50 ms.
+
+| Share of the cell's rates | c5f07634 | New |
+|---|---|---|
+| 0.6 | 26, 1 | |
+| 0.8 | **26, 0.** 34, 5. 38, 13 | **28, 0.** 36, 21 |
+| 1 | 35, 8. 43, 212. 49, 156 | 37, 3. 41, 33. 52, 126 |
+| 1.1 | | 76, 462 |
+| 1.2 | 104, 611 | 114, 609. 610, 620 |
+
+Both builds held 0.8 once, on the same hosts. **So the highest load that holds hasn't risen,** where the target was 1.5 times. In the new build's worse run at 0.8, a generator also lost 49 streams to a takeover with no fault, which wasn't traced.
+
+### 25 machines, on the finished code
+
+*Faults:* two machines in different cells are slowed for 150 s, and a rack is dead for 100 of those. No probes ran.
+
+| Share of the part | Seconds | Lag | Streams over 50 ms, of 3,120 | Longest gap, ms | Busy cores |
+|---|---|---|---|---|---|
+| 1, with faults | 300 | 26; 119 | 2,868 | 1,085 | 5.46 |
+| 0.6, calm | 60 | 11; 25 | 6 | 140 | 3.82 |
+| 0.4, calm | 60 | 10; 21 | **0** | 72 | 3.04 |
+| 0.4, with faults | 300 | 10; 25 | 1 | 281 | 2.84 |
+
+Nothing was refused. The whole part is late even while calm, with p99s of over 100 ms in each 8 s. A cell's knee is at about 5.3 busy cores of 8, so one that loses two machines of five is far past it.
+Servers and generators took 99 cores by `cpu_seconds`, or 4 a machine, where the second target allows 3.1. 80 machines weren't borrowed, since 25 don't hold.
+
+### Stripes, on the finished code
+
+| Distance and noise | Rounds/s | Machines | Seconds | Lag | Busy cores |
+|---|---|---|---|---|---|
+| 51, 0.1%, with a power loss | 1M | 5 | 120 | 28; 177 | 4.8 |
+| 51, 0.1% | 1M | 10 | 20 | **10; 17** | 3.1 |
+| 51, 0.3% | 0.2M; 0.3M; 0.4M | 5 | 20; 30; 30 | **17; 40.** 24; 79. 38; 184 | 3.4; 4.5; 5.3 |
+| 51, 0.3% | 0.7M | 5 | 15 | 852; 1,507, behind and with refusals | 6.4 |
+| 51, 0.3% | 0.7M; 1M | 20 | 20 | **14; 27.** 19; 81 | 2.4; 3.2 |
+| 51, 0.3% | 1M | 10; 25 | 20; 30 | 31; 117. **19; 40** | 5.2; 2.9 |
+| 51, 0.5% | 1M | 20; 25 | 20 | 189; 791, behind. 65; 309 | 5.8; 4.9 |
+| 39, 0.1% | 1M | 5 | 20 | **13; 29** | 3.6 |
+| 39, at 0.3 and 0.5% | 1M | 10 | 20 | **12; 22.** 38; 295 | 3.7; 5.8 |
+| 27, at 0.1, 0.3 and 0.5% | 1M | 5 | 15; 20; 15 | **8; 18. 16; 32.** 30; 72 | 1.9; 4.1; 5.2 |
+
+Bold runs hold. None of the three points holds on its own 5, 10 or 20 machines. At 0.3%, five held 0.2M and not 0.3M, and twenty held 0.7M and not 1M. That is a rise of 2.3 to 5 times, from single runs, and the five had the busier hosts.
