@@ -602,5 +602,5 @@ Two testers who wrote none of these judged them, except where the table says oth
 |---|---|
 | `count_copies`, in the fault runner | It took a deleted stream's batches on paused nodes for acknowledged rounds on a minority. It now passes over a stream that the catalog lacks and a replica has discarded, and a recorded stream that the catalog lacks is a violation. A second tester read it: as strict, but for a short job that ends during the count. |
 | The two hand-made greetings above | A tester read them. Only the greeting changed. |
-| `operator_lab.Lab` | Three scripts in `timed/fixed` failed because their children's `Lab` lacked `release`, which is now a default of the class. No limit, timing or assertion changed. |
+| `operator_lab.Lab` | Three scripts in `timed/fixed` failed because their children's `Lab` lacked `release`, which is now a default of the class. No limit, timing or assertion changed, as a second reader confirmed. |
 | `test_many_slow_streams_want_more_cores_than_one_with_all_their_rounds` | No fault test. It reads `cores_wanted`, the same figure's new name. |

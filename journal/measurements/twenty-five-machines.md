@@ -262,7 +262,7 @@ Three clusters at once, for 300 s. One machine was slowed from about 35 to 95 s.
 | 0.30 | 3.76 | 13; 31 | 256 | 1 | 1.45% | 0 |
 | 0.37 | 3.83 | 13; 30 | 259 | 1 | 1.55% | 0 |
 
-**One run of three holds.** Each miss is a slow d=51 stream with about one window a second, of which four or five were late in the whole run, so that three would have passed. Its windows are among the largest, and take the longest to decode.
+**One run of three holds.** Each miss is a slow d=51 stream with about one window a second, of which four or five were late in the whole run. Their cause wasn't traced.
 
 ### The cell
 
@@ -277,7 +277,7 @@ One cluster ran it for 20 s at a time, in this order.
 | c5f07634 | 5.62 | 2.22; 1.13; 0.98 | 27; 94 | 482 | 0.53 |
 | New | 5.28 | 2.10; 1.07; 0.93 | 28; 67 | 499 | 0.67 |
 
-All CPU is 0.89, 0.92 and 0.94 of c5f07634's, against a target of 0.75. Units take two fifths of it, and the virtual network a fifth.
+All CPU is 0.89, 0.92 and 0.94 of c5f07634's, against a target of 0.75. Units take two fifths of it, and the rest outside our processes, mostly the virtual network, about a quarter.
 
 Four clusters then ran it for 60 s at other rates. Each entry is the p99, and the streams over 50 ms.
 
