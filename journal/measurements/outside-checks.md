@@ -139,11 +139,44 @@ A model that wrote none of the code ran 290 scripts of earlier bugs at 01134ab1,
 | `a_power_loss_starts_no_storm_of_takeovers` | The load: it found the machine too busy before any fault. It wasn't run again. |
 | `a_job_resumes_when_its_links_heal` (1.0 s against 0.7), and the control of `two_deaths_add_no_lag_beyond_the_takeover` (411 ms against 300) | Probably the load, but that isn't shown. The first passed one run at d1132ccd. |
 
-Eight of the scripts on upgrades and clocks ran again at 0fb3fa45, which refuses programs before 0.4.0. Five passed. `a_failed_start_in_an_upgrade_keeps_the_journal`, `a_job_submitted_in_an_upgrade_shuts_out_no_node` and `a_low_latency_stream_stops_no_upgrade` now fail at their first wait for the old release's nodes, before any fault. That is what the refusal would cause, but its message wasn't read.
+Eight of the scripts on upgrades and clocks ran again at 0fb3fa45, which refuses programs before 0.4.0. Five passed. `a_failed_start_in_an_upgrade_keeps_the_journal`, `a_job_submitted_in_an_upgrade_shuts_out_no_node` and `a_low_latency_stream_stops_no_upgrade` now fail at their first wait for the old release's nodes, before any fault. They and three more are [retired](../decisions/older-programs.md#retired-scripts).
 
 ## The tutorials
 
 `scripts/demo`, the README's example and four tutorials ran as written on a fresh clone of d1132ccd. The tutorial on 10⁻¹² was only read. The wheel's build didn't finish on that busy machine, so nothing was run from it.
+
+## 0.4.0's bugs and all earlier scripts, at the end
+
+A model that wrote none of the product ran these at 3b6e8e3f, on eight shared cores, while the machine's load was 110 to 400. **No failure showed a loss or a wrong answer, but 13 scripts weren't judged.**
+
+| Scripts | Passed | The rest |
+|---|---|---|
+| 0.4.0's losses, wrong answers and stopped nights: 15, two of them under Debian's Slurm 22.05.8. Again at 4eeac33d, with the same results. | 14 | The reboot of Slurm's first machine, which [has no cure](../decisions/slurm.md#the-first-machine-has-no-cure-in-a-batch-job) |
+| Their controls, at both commits | 14 | That of `recover_ends_though_the_newest_node_is_starting`, which is [replaced](changed-tests.md#set-ups-that-no-longer-work) |
+| 0.4.0's four others, on use and on two deaths | 4 | |
+| The 65 checks of right answers | 65 | |
+| The bugs of f6cc9c6 and c689fd7a: 273 | 251 | Below |
+
+| Of those 273 | What happened |
+|---|---|
+| 5 passed only at a second try | Two first ran before their releases were built. Three failed at about the time when the tester's own limit on memory killed nodes. |
+| 6 are [retired](../decisions/older-programs.md#retired-scripts) | All six pass with c5f07634 in the place of their release. |
+| 2 are [replaced](changed-tests.md#set-ups-that-no-longer-work) | They wait for two histories. |
+| `a_backlog_is_no_more_than_the_work` | [A real fault](../bugs/log/bug-a_backlog_is_no_more_than_the_work.md#a-stalled-generators-streams-count-twice) of one figure, which 0.4.0 has too |
+| 6 ran out of time, and aren't judged | `a_long_whole_shot_crashes_no_node` (its first try met that limit on memory), `a_window_of_many_batches_is_decoded`, `a_workers_device_survives_backpressure`, `a_jobs_results_count_against_its_user`, `explains_at_once_draw_their_own_shots`, `a_large_catalog_is_read_again` (with etcd 3.4.23, and not its 3.4.16) |
+| 7 need idle cores, and aren't judged | `a_job_catches_up_after_*` (two), `a_burst_alone_stops_no_cluster`, `a_wiped_node_becomes_whole_under_load`, `a_power_loss_starts_no_storm_of_takeovers`, `a_job_with_gaps_starves_no_other_user`, `splitting_gets_only_its_users_share` |
+
+The Slurm scripts ran from Debian's unpacked packages. Those lack the links from `slurmd`, `slurmctld` and `slurmstepd` to their `-wlm` programs, so make those first.
+
+**The night.** `night.toml` ran as a job on five local nodes, for 90 s at scale 0.02, undisturbed and then with faults. Two nodes were killed, and one of them wiped. The other three went on from 11,528 shots to 23,342. Once all were whole, all were killed at 48,848.
+Both jobs had the same counts at all 391 points: 53,790 shots and 2,668 errors, with none wrong or missing. The cores were starved, so both were minutes behind, and no lag was judged. A first start was lost to the harness's limit of 600 s on `submit`, which was building the models.
+
+| As a new user | Result |
+|---|---|
+| `scripts/demo` on a fresh clone of c85dde7b, and a sweep after `pip install git+file://` of it | Both ran. Both builds used a warm compiler cache. |
+| `scripts/wheel` and `scripts/wheel-test`, at 4eeac33d | Passed. The first build took 92 minutes of CPU time, with two restarts, and 1.7 GB. The manual had said an hour. |
+| The README's example and the five tutorials, from their own text, with that wheel | All ran. The one on 10⁻¹² had distances 3 to 9, for 10⁻⁵. The hardware clock's last step needs five machines, and wasn't run. |
+| The feed-forward tutorial's variant on a cluster | It raised `NameError` as described, since `do` reads a global. It runs with the mended sentence. |
 
 ## The night's record
 
