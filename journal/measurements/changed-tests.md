@@ -604,3 +604,4 @@ Two testers who wrote none of these judged them, except where the table says oth
 | The two hand-made greetings above | A tester read them. Only the greeting changed. |
 | `operator_lab.Lab` | Three scripts in `timed/fixed` failed because their children's `Lab` lacked `release`, which is now a default of the class. No limit, timing or assertion changed, as a second reader confirmed. |
 | `test_many_slow_streams_want_more_cores_than_one_with_all_their_rounds` | No fault test. It reads `cores_wanted`, the same figure's new name. |
+| Six scripts that upgrade 0.1.0's or 0.2.0's nodes in turn | [Retired](../decisions/older-programs.md#retired-scripts). Each has a test of the refusal and of that release's data, and passes with 0.4.0 as the older release. |
