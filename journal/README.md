@@ -135,6 +135,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 - [The manual, read against the program](measurements/manual-check.md)
 - [The big night on separate machines](measurements/many-machines.md)
 - [Ten thousand streams in one job](measurements/many-streams.md)
+- [One machine and one window, beside 0.4.0](measurements/one-machine.md)
 - [10,000 seeds of the operator's stories](measurements/operations-seeds.md)
 - [Checks from outside](measurements/outside-checks.md)
 - [A round's way from due to sent](measurements/packets-and-waits.md)

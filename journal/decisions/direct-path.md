@@ -107,7 +107,18 @@ Whole runs in turn, on a host that was taking cores, gave these medians in µs a
 Those runs can't resolve less than a tenth, and the first table's quiet ones showed no gain either. So the slots and the warming were deleted, which is 240 lines. `experiments/answer-slots.patch` has them.
 
 Two quiet runs after that took 1.13 and 1.17, 2.28 and 2.29, and 4.08 and 4.10 µs a round, or about 1.29, 1.49 and 1.63 times d=15's. The last two are 6% above [the result](#result), though within its range.
-They weren't in turn with a build that has the slots, so **we haven't ruled out that the slots gained that much at high noise.**
+They weren't in turn with a build that has the slots, so we ran those on the quiet Zen 3, in shuffled turns. Each cell is the median run's median d=51 window, in µs a round, with the range of the runs.
+
+| | 0.1%, 7 runs | 0.3%, 7 runs | 0.5%, 7 runs | Later: 0.1%, 15 runs | 0.3%, 5 runs |
+|---|---|---|---|---|---|
+| 0.4.0 | 1.08 (0.99 to 1.27) | 2.10 (1.91 to 2.26) | 4.00 (3.34 to 4.14) | 1.17 (1.10 to 1.30) | 2.22 (2.06 to 2.28) |
+| Neither | 1.13 (1.01 to 1.75) | 2.16 (1.99 to 2.26) | 3.75 (3.42 to 4.05) | 1.18 (1.07 to 1.34) | 2.22 (2.14 to 2.31) |
+| With slots and warm memory | 1.08 (0.98 to 1.11) | 2.11 (1.99 to 2.23) | 3.91 (3.32 to 4.37) | 1.13 (1.07 to 1.28) | |
+| Warm memory alone | | | | 1.15 (1.09 to 1.24) | 2.21 (2.16 to 2.27) |
+| Neither, on 19 slices | | | | 1.18 (1.07 to 1.30) | |
+
+**Wrong guess:** that the slots were worth 6% at high noise. There they gain nothing. At 0.1% the 15 turns give 0.97 of the time with both, and 0.98 with warm memory alone, with standard errors of 0.02 and 0.01.
+So the gain is probably real, about 10 µs a window, and mostly the warming's, which is 50 lines. Both stay out: no target is within 3%, and a client's lag is milliseconds.
 
 **Wrong guess:** that the junction makes one slice the last to finish. The median slice takes 30 µs to list, check and pack its edges, and the last is seldom the junction's.
 
