@@ -120,6 +120,7 @@ An entry describes the code as it was then. [The manual](../docs/README.md) says
 ## Measurements
 
 - [Every count of the runs on other circuits](measurements/accuracy-runs.md)
+- [Costs and gaps, in turn with 0.4.0](measurements/against-the-last-release.md)
 - [The baseline, and the gain over it](measurements/baseline.md)
 - [What a stream and a batch cost a node](measurements/batch-cost.md)
 - [Tests that the fixes changed](measurements/changed-tests.md)

@@ -50,6 +50,8 @@ On the Zen 5, while other work kept all its cores busy. Local nodes, without TLS
 | `seamgrid sweep bench/workloads/many-streams.toml` | On three nodes, 16,000 streams open, run for 3 s and are deleted in 23 s. |
 | `bench/stream_churn.py` | On three nodes, opening and deleting 200 streams a second takes 0.8 cores. Opening both ends of one then takes 0.13 s. |
 
+The manual of 0.4.0 gave 2.1% of a Xeon core for an idle node among 10, and 1.3% among 100.
+
 `bench/batch_cost.py` runs a job of small streams on five local nodes with five replicas. These are medians of three runs on 32 quiet cores of an EPYC ([all runs](batch-cost.md)). They are of an earlier build. In one later run on four Xeon cores, the second row's longest turn was under 3 ms.
 
 | Streams | CPU for each batch: all nodes, generators | A stream on one replica | p99 lag | Longest turn of a loop |
@@ -88,6 +90,14 @@ machine was an otherwise idle Zen 5. Each point is one run of 20 to 1,000 shots,
 | `accurate` | 48 to 88 | 37 (least: 12) | 137 |
 
 PyMatching took 850 to 6,230 ns a defect. `bench/ways_in.py` compares [small shots, weights and starting up](ways-in.md).
+
+The manual of 0.4.0 gave one run on a busy Xeon:
+
+| Rule | ns a defect | Speed-up over PyMatching | Over correlated PyMatching |
+|---|---|---|---|
+| `plain` | 37 to 74 | 56 (least: 28) | 178 |
+| `correlated` | 38 to 67 | 50 (least: 27) | 159 |
+| `accurate` | 65 to 141 | 29 (least: 11) | 91 |
 
 ## A unit
 
