@@ -1733,3 +1733,66 @@ Lag rose, and CPU time fell, when a whole CI began on the same cores, so neither
 
 **etcd's memory levels off.** Here its heap stayed at 39 to 42 MiB, and its resident memory rose ever more slowly towards a quarter more, which is the collector's allowance: 26, 44, 47, 51, 51 and 53 MiB.
 Three other nodes took 20 writes a second for 50 minutes. Two stayed at 23 MiB from write 18,000 to 60,000. The third had 25.2 MiB there, 28.2 at 40,000 and 28.8 at 60,000, with a level heap.
+
+## Before the last check, at 3b6e8e3f
+
+By a model that wrote none of the product. The machine's load was 160 to 400 on 32 cores, so each run got 0.4 to 1.3 cores. **No run lost an acknowledged round or gave a wrong answer. Three failed on `service`.**
+
+### A false alarm of the count of copies
+
+`--jobs_alone --job_copies majority --count_copies --seed 69080` had given 2,462 `durable` violations at `count-copies:2`, all of batches that only the two paused nodes held. **Nothing was lost.**
+
+| Experiment | What it showed |
+|---|---|
+| That seed with only the `count-copies` faults, saving each reading. It was stopped in its 12th fault. | 3,030 violations at `count-copies:1`. The job was `done`, the catalog and four disks had no stream, and the paused node had all 134. All seven jobs had their undisturbed counts. |
+| On purpose: pause two nodes, and wait for a job to end | 23 violations, with the same signs. Once they woke, the two discarded the streams too. |
+| The same with the new checker | None |
+
+The job had ended and deleted its streams, and a paused node can't know that. The checker now passes over a stream only if the catalog lacks it and a replica has discarded it. A recorded stream that the catalog lacks is a new violation.
+Planted short batches are still caught, of a live stream and of a deleted one that every replica has. Another model read the change, and found it as strict but for one case: a job's stream of which a replica has no trace, if the job ends before the catalog is asked.
+
+**A weakness remains.** Under `--jobs_alone` the runner waits until every substream has saved more rounds, and the dealer may leave one idle for long. So a job often ends before its disks are read, and that reading proves nothing. The tables count only readings that found batches.
+
+### The record
+
+Each run is `scripts/faults run --hold_s 1 --scale 0.05`, with the faults that [the last check](#the-last-check) names.
+
+| Run | Seed | Faults | Rounds read | Jobs | End |
+|---|---|---|---|---|---|
+| `--part 1 5` | 70103 | 20 begun | 1,184,679 | 2 | Stopped, to free the machine. All that was read was right. |
+| `--part 2 5` | 70104 | 21 | 2,889,410 | 5 | Held |
+| `--part 3 5` | 70105 | 21 | 1,995,951 | 3 | **The last job didn't end in 120 s.** It had 0.6 cores, no backlog, and 57 s left. |
+| `--part 4 5` | 70106 | 5 begun | 515,105 | 0 | **Not whole 120 s after `cut:3`** |
+| `--part 5 5` | 70107 | 21 | 2,631,558 | 5 | Held |
+| `--count_copies --all_threads` | 70108 | 2 begun | 409,865 | 0 | **Not whole 120 s after `kill:5`** |
+| `--resume_all` | 70311 | 4 | 362,092 | 1 | Held |
+| `--jobs_alone --count_copies`, with thin entries | 70301 | 11 | | 8 | Held. Four of 12 readings found batches. |
+| The same, with `count-copies` and `kill:2` | 69081 | 6 | | 5 | Held |
+| `faults upgrade` from c5f07634 | 70310 | 9 | 990,032 | 2 | Held |
+| `upgrade-test --tls` from c5f07634 | | | 21,521,806 | 1 | Held |
+| `striped.py --nodes 5` | 70313 | 12 | 737,969 | | Held |
+| `restores`, with each kind of old disk | 703140 to 703167 | 24 schedules | | | Held |
+
+### Starved handshakes
+
+Were the six timeouts at 4d41de50 only starvation, or had the change to etcd's joining caused them? Both releases met `old-disk:2`, `empty-journal:2` and `old-journal:2` three times, with seed 70201, on two cores that were already crowded.
+
+| Release | Seconds to be whole | End |
+|---|---|---|
+| 0.4.0 | 116, 57, 76 | **Not whole 120 s after the fourth fault,** `old-disk:2` |
+| This one | | **Its first job showed no shots in 120 s,** before any fault. Its streams were all read. That wasn't traced. |
+| This one again, to watch that job | 27 to 99, in nine faults | Held. Its job's lead changed every 10 s or so. |
+
+So the timeouts aren't new. **And etcd's joining was a wrong guess.** In both of today's timeouts, one node reached no peer for two minutes, and then all its links returned in one millisecond. A restarted node that reaches no peer ends by rejoining etcd as a learner, so the logs point there.
+
+A loop has [one thread for TLS handshakes](../decisions/handshakes.md#off-the-loop), which takes them in order. A link gives its handshake up after 3 s and dials again, but the thread still does the abandoned work. Once the queue takes over 3 s, it never catches up.
+To show that, one node of five restarted, and only that thread was starved, by niceness 19 beside busy loops. These are single runs.
+
+| The thread's share of a core while it had work | 0.4.0: links back after; its CPU time | This release |
+|---|---|---|
+| About 10% | 2 s or less; 39 and 49 ms | 2 s or less; 40 and 48 ms |
+| 0.7% | 9.5 s; 68 ms | 17 s; 115 ms |
+| 0.4% | **Not in 90 s;** 337 ms | **Not in 90 s;** 324 ms |
+
+The thread wasn't watched in the runs that failed, so this is their likely cause, and not a proved one. In a run that held (`cut:3` and `pause-node-process:1` four times, seed 70106), it got 3 to 5% when it was busiest.
+Four earlier tries showed nothing, because they waited for `status`: that calls a node whole without its links. Taking the newest handshake first may cure it, and wasn't tried. It costs only time.
