@@ -1796,3 +1796,118 @@ To show that, one node of five restarted, and only that thread was starved, by n
 
 The thread wasn't watched in the runs that failed, so this is their likely cause, and not a proved one. In a run that held (`cut:3` and `pause-node-process:1` four times, seed 70106), it got 3 to 5% when it was busiest.
 Four earlier tries showed nothing, because they waited for `status`: that calls a node whole without its links. Taking the newest handshake first may cure it, and wasn't tried. It costs only time.
+
+### One job for two hours
+
+`scripts/faults soak --job --minutes 120`, on three cores that were set aside for it. It had 47 faults and 240 short jobs. The job delivered all its 108 million rounds, with none missing, and no fault stopped it.
+**It fails the bound of 10% on four figures,** which are bold. These are medians of sixths of the samples, for the two nodes that never restarted.
+
+| Figure | Second sixth | Fifth | Last |
+|---|---|---|---|
+| The whole machine's load | 336 | 75 | 103 |
+| The cluster's CPU, in cores | 1.66 | 1.83 | **1.87** |
+| The worst lag of a second, ms | 96 | 44 | 48 |
+| Backlog, rounds | 725 | 488 | 632 |
+| Node, MiB | 121, 126 | 130, 131 | **134**, 132 |
+| Generator, MiB | 69, 59 | 76, 66 | 72, **72** |
+| Unit, MiB | 45, 45 | 45, 45 | 47, 45 |
+| etcd, MiB | 46, 50 | 52, 53 | **53**, 55 |
+| etcd's heap, MiB | 40, 40 | 41, 41 | 41, 41 |
+| Shared memory, MiB | 2.7, 2.9 | 3.3, 3.4 | 3.4, 3.4 |
+| Journal, MiB | 180, 180 | 180, 180 | 180, 180 |
+
+- **Shared memory is traced.** It passes only by the runner's slack of 1 MiB. What grows is the touched part of two files of fixed size: the rings, from 0.5 to 1.1 MiB of 3, and the orders, to 0.7 MiB of 128. The models' part stayed at 1.7 MiB. Each generator's shared pages stopped at 8 MiB.
+- **etcd levels off,** as before: its heap is flat, and its keys stop near 300.
+- **Generators and nodes rise in steps.** The bold generator stayed at 58 to 61 MiB for 70 minutes, and then took two steps of 7 MiB. The other rose by 8 and fell by 7. The bold node stood at 122 to 123 for 40 minutes, and then took 9 in one step.
+  That fits the high-water marks of backlogs better than a leak. But no heap was examined, and two hours don't show that the steps end.
+- **CPU time** rose as the machine emptied, and was level for the last 45 minutes. In five-minute medians it ran from 1.34 to 1.92. The cause wasn't traced.
+
+## The last check
+
+Of 4eeac33d, by the same model. **All 16 runs held, each at its first try.** No run lost an acknowledged round or gave a wrong answer. Three of the simulators' seeds failed in other ways.
+
+### New promises, and what checks each
+
+The brief's promises and the earlier ones are as above. These came, or changed, since 4d41de50.
+
+| The manual promises | Checked by |
+|---|---|
+| A job's striped stream has the unstriped counts, now with twice as many stripes under way | `--jobs_alone`, and the simulator's striped jobs. Neither is overloaded on purpose. |
+| Work comes back from a mate that relief has made late, and a relay goes through another machine | Counts, by the record's `stutter`, `slow-link` and cuts. Lag: authors. |
+| `recover` keeps every change to the catalog that an answering disk holds | `restores`, for streams and cursors. The last moment's changes: the stories above. |
+| A late machine's abandoned history never replaces the one in service | Not by this check. Another tester found that it could, and [its scripts](../decisions/late-machines.md) cover the fix. |
+| A striped job that falls past its bound counts its rounds as refused | Authors |
+| Programs before 0.4.0 are refused; `core_seconds` and the estimates of cores | Authors |
+
+### The record
+
+Seven runs went at once, each on four or five cores of its own, and the set took 12 minutes. All 106 faults were met once in the five parts.
+Those with a `--seed` from 70501 to 70512 are `scripts/faults run` or `upgrade`, with `--hold_s 1 --scale 0.05`.
+
+| Run | Seed | Faults | Recorded rounds | Swept rounds | Jobs | Readings of the disks; their batches | Violations |
+|---|---|---|---|---|---|---|---|
+| `--part 1 5` | 70503 | 22 | 814,716 | 1,129,142 | 8 | 1; 18,290 | 0 |
+| `--part 2 5` | 70504 | 21 | 792,101 | 1,124,190 | 8 | | 0 |
+| `--part 3 5` | 70505 | 21 | 778,799 | 1,170,120 | 10 | | 0 |
+| `--part 4 5` | 70506 | 21 | 772,255 | 1,101,840 | 7 | 1; 17,471 | 0 |
+| `--part 5 5` | 70507 | 21 | 667,396 | 908,774 | 7 | 1; 15,336 | 0 |
+| `--count_copies --all_threads` | 70508 | 13 | 541,236 | 752,966 | 5 | 14; 97,867 | 0 |
+| `--jobs_alone --count_copies` | 70502 | 11 | | | 4 | 8 of 12; 22,691 | 0 |
+| The same, with thin entries | 70501 | 11 | | | 4 | 8 of 12; 22,498 | 0 |
+| `--resume_all` | 70511 | 4 | 174,063 | 286,752 | 1 | | 0 |
+| `--replicas 3` | 70512 | 7 | 324,173 | 412,738 | 3 | | 0 |
+| `faults upgrade` from c5f07634 | 70510 | 9 | 286,381 | 351,120 | 3 | | 0 |
+| `upgrade-test --tls` from c5f07634 | | | | 20,601,394 | 1 | | 0 |
+| `striped.py --nodes 5` | 70513 | 5, with no wipe or power loss | 926,867 | | | | 0 |
+| `restores`, copied | 705140 to 705147 | 8 schedules | 2,822 shots | | | | 0 |
+| `restores`, rolled back | 705150 to 705157 | 8 | 2,031 shots | | | | 0 |
+| `restores`, rebooted | 705160 to 705167 | 8 | 1,826 shots | | | | 0 |
+
+Where one or two nodes were killed, paused or cut off both ways, or had a disk spoilt, no wait for a recorded correction passed 0.6 s, and all were whole again within 11 s.
+
+| Run | Its `--only` |
+|---|---|
+| `--count_copies --all_threads` | `kill:2 kill:5 pause:2 cut:2 empty-disk:2 old-disk:2 flipped-journal:2 flap:2 stutter-and-kill-two:1 replace:1 add-drain-remove:1 roll-back:2 count-copies:2` |
+| `--jobs_alone` | `kill:2 kill:5 empty-disk:2 kill-generators:2 old-disk:2 cut:2 stutter:1 kill-all-and-empty-disk:2 replace:1 add-drain-remove:1 count-copies:2` |
+| `--resume_all` | `roll-back:1 roll-back:2 kill:5 flap:2` |
+| `--replicas 3` | `kill:1 pause:1 cut:1 empty-disk:1 old-disk:1 replace:1 add-drain-remove:1` |
+| `faults upgrade` | `pause:2 kill:1 cut:2 kill:2 empty-disk:1 kill-generators:2 old-disk:2 rolling-restart:0 kill:5` |
+
+### Power losses on five separate machines
+
+The authors ran this with the tester's scripts, and the tester judged the readings. `night.toml` ran as a job for 100 s at half its rates, with TLS and full copies: once calm, and once through five power losses on all.
+After each, `log_holdings` read every journal before its node started. A majority had to hold each committed batch that no cursor had released, and all that the last `status` had called acknowledged.
+
+| Loss | Rounds acknowledged by then | Unreleased batches | Fewest copies | On no majority |
+|---|---|---|---|---|
+| 1 | 5,560,565 | 11,141 | 5 | 0 |
+| 2 | 27,853,083 | 8,838 | 3 | 0 |
+| 3 | 37,949,221 | 10,031 | 4 | 0 |
+| 4 | 48,327,698 | 7,321 | 3 | 0 |
+| 5 | 56,155,112 | 6,008 | 4 | 0 |
+
+Both jobs had the same counts at all 391 points: 1,496,229 shots and 73,549 errors, in 100 million rounds. The longest lag was 8.9 s.
+**Only four nodes served between the first loss and the last.** One machine's readings took 8 to 20 s, against 0 to 2, so each next cut came a second after its node had started. Its five readings are alike.
+The first judgement failed, since it had been given the wrong node ids.
+
+### The simulators
+
+Seeds 4,200,000 to 4,209,999 of each. A seed takes 0.15 to 0.25 s of CPU time.
+
+| Test | Seeds that failed |
+|---|---|
+| `Simulation.KeepsEveryPromise` | **4200572** |
+| `ThinSimulation.KeepsEveryPromise` | **4205143** |
+| `Stories.KeepEveryPromise` | **4202226** |
+| `StripedClientStories.KeepEveryPromise` | None |
+| `StripedJobStories.KeepEveryPromise` | None |
+
+All three fail alike at 3b6e8e3f, and none is fixed. At that commit, 4,250 to 4,750 seeds of each from 4,100,000 passed, and that run was then stopped.
+
+| Seed | What happened | Cost |
+|---|---|---|
+| 4200572 | "A node reports a loss that never was", after three disks were lost one at a time. That fits [the known false report](../bugs/recovery/bug-a_returning_replica_reports_no_false_loss.md), but wasn't traced. | A false alarm |
+| 4205143 | "Confirmed rounds weren't discarded", by the end. A stream with one replica still had all its 15 entries. It wasn't traced. | Disk space |
+| 4202226 | Of three nodes, one's etcd was killed 50 ms after it started, and that node rejoined as a learner. Before it voted again, a second lost power, and the third's disk went back. One intact voter was left. | **No stream opens for good,** though only one disk was harmed. Open streams go on. `recover` wasn't tried. |
+
+Not run: thin entries on separate machines, racks, a real reboot or snapshot, `restores --change_machines`, and more than 20 fresh seeds of `ThinStories`, `Operations` and the catalog's simulator. The soak is of 3b6e8e3f, before the last changes to relief, stripes and late machines.
