@@ -147,7 +147,7 @@ Eight of the scripts on upgrades and clocks ran again at 0fb3fa45, which refuses
 
 ## 0.4.0's bugs and all earlier scripts, at the end
 
-A model that wrote none of the product ran these at 3b6e8e3f, on eight shared cores, while the machine's load was 110 to 400. **No failure showed a loss or a wrong answer, but 13 scripts weren't judged.**
+A model that wrote none of the product ran these at 3b6e8e3f, on eight shared cores, while the machine's load was 110 to 400. **No failure showed a loss or a wrong answer.**
 
 | Scripts | Passed | The rest |
 |---|---|---|
@@ -155,7 +155,7 @@ A model that wrote none of the product ran these at 3b6e8e3f, on eight shared co
 | Their controls, at both commits | 14 | That of `recover_ends_though_the_newest_node_is_starting`, which is [replaced](changed-tests.md#set-ups-that-no-longer-work) |
 | 0.4.0's four others, on use and on two deaths | 4 | |
 | The 65 checks of right answers | 65 | |
-| The bugs of f6cc9c6 and c689fd7a: 273 | 251 | Below |
+| The bugs of f6cc9c6 and c689fd7a: 273 | 264 | Below |
 
 | Of those 273 | What happened |
 |---|---|
@@ -163,8 +163,10 @@ A model that wrote none of the product ran these at 3b6e8e3f, on eight shared co
 | 6 are [retired](../decisions/older-programs.md#retired-scripts) | All six pass with c5f07634 in the place of their release. |
 | 2 are [replaced](changed-tests.md#set-ups-that-no-longer-work) | They wait for two histories. |
 | `a_backlog_is_no_more_than_the_work` | [A real fault](../bugs/log/bug-a_backlog_is_no_more_than_the_work.md#a-stalled-generators-streams-count-twice) of one figure, which 0.4.0 has too |
-| 6 ran out of time, and aren't judged | `a_long_whole_shot_crashes_no_node` (its first try met that limit on memory), `a_window_of_many_batches_is_decoded`, `a_workers_device_survives_backpressure`, `a_jobs_results_count_against_its_user`, `explains_at_once_draw_their_own_shots`, `a_large_catalog_is_read_again` (with etcd 3.4.23, and not its 3.4.16) |
-| 7 need idle cores, and aren't judged | `a_job_catches_up_after_*` (two), `a_burst_alone_stops_no_cluster`, `a_wiped_node_becomes_whole_under_load`, `a_power_loss_starts_no_storm_of_takeovers`, `a_job_with_gaps_starves_no_other_user`, `splitting_gets_only_its_users_share` |
+| 6 ran out of time, and passed later | `a_long_whole_shot_crashes_no_node` (its first try met that limit on memory), `a_window_of_many_batches_is_decoded`, `a_workers_device_survives_backpressure`, `a_jobs_results_count_against_its_user`, `explains_at_once_draw_their_own_shots`, `a_large_catalog_is_read_again` (with etcd 3.4.23, and not its 3.4.16) |
+| 7 failed on starved cores, and passed later | `a_job_catches_up_after_*` (two), `a_burst_alone_stops_no_cluster`, `a_wiped_node_becomes_whole_under_load`, `a_power_loss_starts_no_storm_of_takeovers`, `a_job_with_gaps_starves_no_other_user`, `splitting_gets_only_its_users_share` |
+
+Those 13 ran once more at 4eeac33d, unchanged, three at a time on 24 cores of their own. All passed, in 11 to 93 s each.
 
 The Slurm scripts ran from Debian's unpacked packages. Those lack the links from `slurmd`, `slurmctld` and `slurmstepd` to their `-wlm` programs, so make those first.
 
